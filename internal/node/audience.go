@@ -37,6 +37,7 @@ func (n *Node) startCounting() error {
 func (n *Node) startCollecting() error {
 	if n.plan.has(fleet.Origin) {
 		n.runUntilClosed(n.collector.Run)
+		n.runUntilClosed(func(ctx context.Context) { n.collector.KeepMerging(ctx, n.fed) })
 	}
 	return nil
 }
@@ -80,8 +81,8 @@ func (s series) broadcast(gauges audience.Gauges, totals audience.Totals) {
 	}
 	s.counter("broadcast_sessions_total", "Sessions that began at this edge and connected. A migration is not a new one.", uint64(totals.Sessions))
 	s.counter("broadcast_freezes_total", "Times that a viewer's main picture froze.", uint64(totals.Freezes))
-	s.write(prometheus.CounterValue, "broadcast_watch_seconds_total", "Time that viewers have spent at this edge.", totals.WatchTime.Seconds())
-	s.write(prometheus.CounterValue, "broadcast_frozen_seconds_total", "The part of that for which they were frozen.", totals.FrozenTime.Seconds())
+	s.write(prometheus.CounterValue, "broadcast_watch_seconds_total", "Time that viewers have spent at this edge.", totals.WatchSeconds())
+	s.write(prometheus.CounterValue, "broadcast_frozen_seconds_total", "The part of that for which they were frozen.", totals.FrozenSeconds())
 	var sessions uint64
 	buckets := map[float64]uint64{}
 	for bucket, count := range totals.FirstFrames {

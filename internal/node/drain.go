@@ -14,10 +14,14 @@ import (
 // drainWithin allows for two of the longest groups that an edge carries.
 const drainWithin = 25 * time.Second
 
+// countsWithin allows for a first call to a distant zone.
+const countsWithin = 3 * time.Second
+
 type drain struct {
-	once  sync.Once
-	begun atomic.Bool
-	done  chan struct{}
+	once    sync.Once
+	begun   atomic.Bool
+	counted atomic.Bool // the counts have been handed over, or nobody takes them
+	done    chan struct{}
 }
 
 // Drain makes the node refuse new clients and hand over those that it has. The
@@ -32,6 +36,7 @@ func (n *Node) Drain() <-chan struct{} {
 			defer cancel()
 			n.permits.PrepareToLeave(mono.Now())
 			err := n.drainRoles(ctx)
+			n.handOverCounts()
 			n.awaitVoters(ctx)
 			if n.edge != nil {
 				n.endpoint.Linger(ctx)
@@ -44,6 +49,16 @@ func (n *Node) Drain() <-chan struct{} {
 		}()
 	})
 	return n.drain.done
+}
+
+// handOverCounts has a time of its own, since the roles may have used up that of the drain.
+func (n *Node) handOverCounts() {
+	ctx, cancel := context.WithTimeout(context.Background(), countsWithin)
+	defer cancel()
+	if err := n.collector.HandOver(ctx); err != nil {
+		n.log.Warn("the audience's latest counts were not handed over", "error", err)
+	}
+	n.drain.counted.Store(true)
 }
 
 // drainRoles empties the edge first, because its viewers need the feed until they have moved.

@@ -19,11 +19,16 @@ func (n *Node) state() status.State {
 	switch {
 	case n.drain.begun.Load():
 		return status.Draining
-	case slices.ContainsFunc(n.trees, func(tree *cascade.Node) bool { return !tree.Ready() }), !n.loads().Ready():
+	case !n.fed(), n.origin != nil && !n.collector.CaughtUp():
 		return status.Unfed
 	default:
 		return status.Ready
 	}
+}
+
+// fed reports whether the node has its place in the trees that carry media and loads.
+func (n *Node) fed() bool {
+	return !slices.ContainsFunc(n.trees, func(tree *cascade.Node) bool { return !tree.Ready() }) && n.loads().Ready()
 }
 
 // report describes the node for the fleet view.
@@ -85,7 +90,7 @@ func (n *Node) report() status.Node {
 	}
 	report.Refusals, report.ZoneOnly = n.door.Refusals(), n.plan.ZoneOnly
 	report.Absent = len(n.fleet.View().Absent)
-	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle()
+	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle() && n.drain.counted.Load()
 	return report
 }
 

@@ -90,6 +90,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Both of a gateway's sessions end up at one origin](a-gateways-sessions-share-an-origin.md)
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
+- [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
@@ -222,6 +223,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A takeover muted a healthy sender for a whole group](muted-for-a-guess.md)
 - [A muted viewer ended for good if it moved while its stream was sound alone](muted-mover.md)
 - [A name that began with a sign could not be revoked](name-with-a-sign.md)
+- [Two edges of one name are counted twice](namesakes-are-counted-twice.md)
 - [A rolling restart ends the sessions of a few very near viewers](near-viewer-loses-its-backups.md)
 - [A sender without markers was asked for a packet after each frame](needless-nacks.md)
 - [Half of ffmpeg 8.0's starts failed with a bad certificate](negative-serial.md)
@@ -346,11 +348,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
 - [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
+- [The chart shows viewers while there are none](the-chart-shows-absent-viewers.md)
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)
 - [A client that crossed a split with a timestamp alone saw pictures again](timestamp-alone-across-a-split.md)
 - [A gateway's own two sessions skipped a trail](trail-between-twins.md)
+- [Restarts and pauses erase the audience's totals](totals-have-one-copy.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)
@@ -375,6 +379,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A VP8 frame that was never sent went unnoticed](vp8-picture-ids.md)
 - [Viewers who waited for the start drifted into other zones while the fleet might be split](waiters-drift-in-a-split.md)
 - [The keyframe that a change of layer asked for was not used](wasted-keyframe.md)
+- [Watch time turns negative](watch-time-turns-negative.md)
 - [`WriteVideo` blocked on a narrow interface](write-blocks.md)
 - [A node was taken for the one that had its address before](wrong-node-at-an-address.md)
 - [A publish page put the wrong sender on air](wrong-sender-on-air.md)

@@ -39,7 +39,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | crowd-1 | When its newest viewers cost more than the others, an overloaded edge also ends its oldest sessions, and then gives their room to the newest |
 | crowd-2 | A backup with a few viewers of a thick stream ends a quarter of a dead edge's thin sessions, although it has room for all |
 | crowd-8 | The senders of a drained origin run into the doors' limit on publications, and are off the air for up to 7 s |
-| crowd-4 | A healthy origin with 1,000 senders that have warnings is `unreachable` in every other node's status, and its senders vanish |
 | crowd-3 | An edge that sends 55% of its stated rate answers `full` to every viewer of a thin stream |
 | crowd-6 | At 1,600 HLS viewers on HTTP/2, a packager keeps breaking its earlier viewers' connections in the middle of requests, and refuses nobody |
 | crowd-5 | Once 2,048 streams have ended at an origin in two minutes, a sender's goodbye is reported as `sender-lost` |
@@ -63,7 +62,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | gateway-18 | `/readyz` is 200 at a gateway that can check no token |
 | gateway-19 | An SRT caller with `tlpktdrop=0` is refused without a line in the log |
 | history-25 | While viewers cannot reach one of three edges, doors send it 4 in 10 newcomers. Stock ones get neither video nor a reason |
-| history-5 | A rolling restart of two origins, as the manual gives it, loses the peak and the totals |
 | history-1 | An edge that was cut from its viewers for 10 s never backs their sessions up again |
 | history-27 | After a cut of 3 s, sessions in the interim stay there with no backup, or are lost on their way back |
 | history-2 | After a cut of 4 s, sessions count as covered although their backup is void. A drain then loses them |
@@ -138,16 +136,13 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | packager-7 | Retention sets a replay's sequence numbers back to 0 |
 | packager-19 | A packager that is back at its address can still cause 404 (close to N67) |
 | state-24 | Step 2 of rotating the secret stops a stock hls.js player for good. |
-| state-2 | After a pause of the first origin, the peak and totals go back, and a restart of the second makes that final. |
 | state-23 | `drain` gives no warning, and then two thirds of the viewers get `full`. |
 | state-7 | A stream never ends for the receiver if the only origin stops just after `stream.started`. |
 | state-8 | Two different ends get the same webhook `id`, so the receiver drops the real one. |
-| state-1 | A scripted rolling restart by the manual's steps erases the audience's peak and totals. |
 | state-9 | After an outage of the only origin, an end has the restart's time, or is never sent. |
 | state-10 | A webhook says that a stream has ended while its audio plays on. |
 | state-20 | After a pause of its first origin, a sender that crashes is reported as `stopped`. |
 | state-11 | `status` calls every viewer covered although the backups have no room. |
-| state-13 | With two edges of one name, the totals count one twice when the other stops. |
 | state-21 | After an edge's death, the session log lacks the first frame's time and many layer seconds. |
 | state-14 | `SpillwayRevocationStoreBad` cannot fire for a node that has not learnt who is revoked. |
 | state-15 | While another origin is dead, `stream.ended` takes 30 s. |
@@ -171,7 +166,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | web-9 | "There is no recording of this broadcast" |
 | web-10 | The bar is 473 px wide. Statistics and Full screen are off the screen |
 | web-11 | Nothing until a reload |
-| web-16 | A flat line at 6, or a ramp. After the last viewer it mostly ends above 0. `Collector.Count` adds no points while nobody watches, and `Trend.add` keeps each step's maximum |
 | web-17 | "Everyone on it moves to other nodes". The viewer loses its video. The page then says that the node can be stopped, while it is still recording. `lastOfItsKind` in ops/status/drain.go covers only origins and edges |
 | web-18 | The largest one's chart; "No broadcast matches" |
 

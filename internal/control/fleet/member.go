@@ -47,9 +47,10 @@ type Member struct {
 const aliasMark = "~"
 
 // GivenName returns the name that the member was started with.
-func (m Member) GivenName() string { return givenName(m.Name) }
+func (m Member) GivenName() string { return GivenName(m.Name) }
 
-func givenName(name string) string {
+// GivenName returns the name that a member was started with, from its name in any view.
+func GivenName(name string) string {
 	given, _, _ := strings.Cut(name, aliasMark)
 	return given
 }

@@ -30,7 +30,7 @@ func (f *Fleet) NotifyAlive(node *memberlist.Node) error {
 		return nil
 	}
 	f.standing.noteOtherProtocol()
-	err = fmt.Errorf("%s at %s is no member: %w", givenName(node.Name), node.Address(), err)
+	err = fmt.Errorf("%s at %s is no member: %w", GivenName(node.Name), node.Address(), err)
 	if f.Mismatch() == nil {
 		f.mismatch.mu.Lock()
 		f.mismatch.err, f.mismatch.from = err, mono.Now()

@@ -43,7 +43,7 @@ func (r *roster) NotifyUpdate(node *memberlist.Node) { r.record(node, 0) }
 func (r *roster) NotifyLeave(node *memberlist.Node)  { r.record(node, mono.Now()) }
 
 func (r *roster) record(node *memberlist.Node, absentSince mono.Time) {
-	member := Member{Name: givenName(node.Name)}
+	member := Member{Name: GivenName(node.Name)}
 	if json.Unmarshal(node.Meta, &member) != nil {
 		return
 	}
@@ -78,7 +78,7 @@ func (r *roster) put(e entry) {
 
 // answered notes that a member is running.
 func (r *roster) answered(alias string) {
-	if len(r.current().Namesakes(givenName(alias))) > 0 {
+	if len(r.current().Namesakes(GivenName(alias))) > 0 {
 		r.change(alias, func(e *entry) { e.twin = true })
 	}
 }

@@ -30,8 +30,11 @@ const (
 	// keepIdle spares most calls a handshake, without every node holding a
 	// connection to every other for ever.
 	keepIdle = 2 * time.Minute
-	// maxMessage is several times the largest offer or report.
-	maxMessage = 1 << 20
+	// maxMessage only guards against a wild length, since every caller has the fleet's secret. Reports and counts grow with a node's
+	// senders and broadcasts, by up to 2 kB for each, and must fit however many it can carry.
+	maxMessage = 64 << 20
+	// maxStreamMessage is less, since a stream keeps the room of its largest.
+	maxStreamMessage = 1 << 20
 )
 
 // liveness drops a connection that a partition has left hanging, since TCP's

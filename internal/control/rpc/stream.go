@@ -163,8 +163,8 @@ func (p *pipe) receive(message any) error {
 		return err
 	}
 	size := binary.BigEndian.Uint32(length[:])
-	if size > maxMessage {
-		return fmt.Errorf("a message has over %d bytes", maxMessage)
+	if size > maxStreamMessage {
+		return fmt.Errorf("a message has over %d bytes", maxStreamMessage)
 	}
 	p.endpoint.config.Exchanged(int(size))
 	p.frame = slices.Grow(p.frame[:0], int(size))[:size]

@@ -48,7 +48,7 @@ func TestAStreamsCallsShareAConnectionWhoseEndTheCalleeSees(t *testing.T) {
 
 func TestAStreamEndsAtAnOversizedMessage(t *testing.T) {
 	call, _, connections := dialUpper(t.Context(), t)
-	if _, err := call(strings.Repeat("b", maxMessage)); err == nil || len(connections) > 0 {
+	if _, err := call(strings.Repeat("b", maxStreamMessage)); err == nil || len(connections) > 0 {
 		t.Error("the call was answered")
 	}
 }

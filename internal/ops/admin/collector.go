@@ -17,17 +17,17 @@ import (
 )
 
 const (
-	countsCall  rpc.Method[struct{}, []audience.Counts]      = "audience-counts"
-	recordsCall rpc.Method[string, []audience.Record]        = "audience-records"
-	summaryCall rpc.Method[audience.Query, audience.Summary] = "audience-summary"
+	countsCall     rpc.Method[struct{}, []audience.Counts]      = "audience-counts"
+	recordsCall    rpc.Method[string, []audience.Record]        = "audience-records"
+	summaryCall    rpc.Method[audience.Query, audience.Summary] = "audience-summary"
+	ownRecordsCall rpc.Method[struct{}, []audience.Record]      = "audience-own-records"
+	handOverCall   rpc.Method[[]audience.Record, struct{}]      = "audience-hand-over"
 
 	// collectingOrigins is how many origins count the fleet's audience, each by itself.
 	collectingOrigins = 3
 	// Rounds are further apart the more they cost: 1 s for a few nodes, and 10 s for a thousand.
 	shortestRound, longestRound = time.Second, 10 * time.Second
 	roundPerNode, roundPerCount = 10 * time.Millisecond, 2 * time.Millisecond
-	// mergeInterval is how often a collector fetches what the others have counted, in case it has missed a node that has since died.
-	mergeInterval = time.Minute
 )
 
 // Collector is a node's part in counting the fleet's audience. Every node gives its counts, and the first few origins add them up.
@@ -36,15 +36,23 @@ type Collector struct {
 	register  *audience.Register
 	collector audience.Collector
 	active    atomic.Bool
-	mergedAt  map[string]mono.Time // by origin
+	caughtUp  atomic.Bool
+	readAt    map[string]mono.Time // by node: until when Run has all that it has counted
 }
 
 // NewCollector makes the node answer the collecting origins.
 func NewCollector(others peers.Peers, register *audience.Register) *Collector {
-	c := &Collector{others: others, register: register, mergedAt: map[string]mono.Time{}}
+	c := &Collector{others: others, register: register, readAt: map[string]mono.Time{}}
 	countsCall.Handle(others.Calls, func(context.Context, struct{}) ([]audience.Counts, error) { return register.Counts(mono.Now()), nil })
 	recordsCall.Handle(others.Calls, func(_ context.Context, after string) ([]audience.Record, error) { return c.collector.Page(after), nil })
 	summaryCall.Handle(others.Calls, func(_ context.Context, query audience.Query) (audience.Summary, error) { return c.Own(query), nil })
+	ownRecordsCall.Handle(others.Calls, func(context.Context, struct{}) ([]audience.Record, error) {
+		return register.Records(mono.Now(), time.Now()), nil
+	})
+	handOverCall.Handle(others.Calls, func(_ context.Context, page []audience.Record) (struct{}, error) {
+		c.take(page)
+		return struct{}{}, nil
+	})
 	return c
 }
 
@@ -77,7 +85,6 @@ func (c *Collector) Run(ctx context.Context) {
 		}
 		active := slices.Contains(c.origins(collectingOrigins), c.others.Name)
 		if active {
-			c.merge(ctx)
 			pause = c.takeRound(ctx)
 		}
 		c.active.Store(active)
@@ -86,36 +93,37 @@ func (c *Collector) Run(ctx context.Context) {
 
 // takeRound asks every node for its counts, and returns the time until the next round.
 func (c *Collector) takeRound(ctx context.Context) time.Duration {
-	at, round := time.Now(), peers.Call(ctx, c.others, c.others.Running(""), countsCall, struct{}{})
+	at, began := time.Now(), mono.Now()
+	replies := peers.Call(ctx, c.others, c.others.Running(""), countsCall, struct{}{})
+	// Which of two namesakes has the plain name changes, and differs between origins. Their epochs tell their counts apart.
+	round, longest := map[string][]audience.Counts{}, 0
+	for node, counts := range replies {
+		name := fleet.GivenName(node)
+		round[name], longest = append(round[name], counts...), max(longest, len(counts))
+	}
 	c.collector.Count(at, round)
-	longest := 0
-	for _, counts := range round {
-		longest = max(longest, len(counts))
-	}
-	return min(shortestRound+time.Duration(len(round))*roundPerNode+time.Duration(longest)*roundPerCount, longestRound)
+	c.readResting(ctx, began, slices.Sorted(maps.Keys(replies)))
+	return min(shortestRound+time.Duration(len(replies))*roundPerNode+time.Duration(longest)*roundPerCount, longestRound)
 }
 
-// merge fetches the other collectors' records, and those of the origin whose place this one may have taken.
-func (c *Collector) merge(ctx context.Context) {
-	for _, origin := range c.origins(collectingOrigins + 1) {
-		if at, merged := c.mergedAt[origin]; origin == c.others.Name || merged && mono.Now().Sub(at) < mergeInterval {
-			continue
+// readResting asks for all the records of those nodes of a round that may have a resting broadcast which no round has seen.
+func (c *Collector) readResting(ctx context.Context, roundAt mono.Time, answered []string) {
+	maps.DeleteFunc(c.readAt, func(_ string, at mono.Time) bool { return mono.Now().Sub(at) > audience.RestAfter/2 })
+	var unread []string
+	for _, node := range answered {
+		if _, read := c.readAt[node]; read {
+			c.readAt[node] = roundAt
+		} else {
+			unread = append(unread, node)
 		}
-		for after := ""; ; {
-			page, answered := peers.Call(ctx, c.others, []string{origin}, recordsCall, after)[origin]
-			if answered {
-				c.mergedAt[origin] = mono.Now()
-			}
-			if len(page) == 0 {
-				break
-			}
-			c.collector.Merge(page)
-			after = page[len(page)-1].Broadcast
-		}
+	}
+	for node, records := range peers.Call(ctx, c.others, unread, ownRecordsCall, struct{}{}) {
+		c.take(records)
+		c.readAt[node] = roundAt
 	}
 }
 
-// Fleet returns the figures of the collector that reaches the most nodes, and its name.
+// Fleet returns the figures of the collector that reaches the most nodes, and its name. No peak or total is below another collector's.
 func (c *Collector) Fleet(ctx context.Context, query audience.Query) (broadcasts []audience.Broadcast, origin string, err error) {
 	summaries := peers.Call(ctx, c.others, c.origins(collectingOrigins), summaryCall, query)
 	maps.DeleteFunc(summaries, func(_ string, summary audience.Summary) bool { return summary.Answered == 0 })
@@ -123,8 +131,13 @@ func (c *Collector) Fleet(ctx context.Context, query audience.Query) (broadcasts
 		return []audience.Broadcast{}, "", signal.Refuse(signal.Unavailable, "origins count the audience, and none has answered with a count")
 	}
 	origin = slices.MaxFunc(slices.Sorted(maps.Keys(summaries)), func(a, b string) int { return cmp.Compare(summaries[a].Answered, summaries[b].Answered) })
-	broadcasts = make([]audience.Broadcast, len(summaries[origin].Broadcasts))
-	for i, figures := range summaries[origin].Broadcasts {
+	best := summaries[origin]
+	delete(summaries, origin)
+	for _, other := range slices.Sorted(maps.Keys(summaries)) {
+		best.CatchUp(summaries[other])
+	}
+	broadcasts = make([]audience.Broadcast, len(best.Broadcasts))
+	for i, figures := range best.Broadcasts {
 		broadcasts[i] = figures.Describe()
 	}
 	return broadcasts, origin, nil

@@ -56,7 +56,7 @@ func TestMadeUpNamesDisplaceNoWatchedBroadcast(t *testing.T) {
 		register.Refuse(mono.Start, fmt.Sprint("name-", i), signal.Full)
 	}
 	register.Add(NewVisit(new(fakeViewer), Identity{Broadcast: "cup"}, History{}), "session")
-	now := mono.Start.Add(idleEntryLife)
+	now := mono.Start.Add(RestAfter)
 	register.Observe(now)
 	register.Observe(now + 1)
 	if all := register.Counts(now + 1); len(all) > MaxBroadcasts || all[0].Broadcast != "cup" || all[1].Broadcast != Other {
@@ -75,8 +75,8 @@ func TestCollectorsThatMergeCountEverySessionOnce(t *testing.T) {
 		steady := 0
 		merge := func() {
 			steady = random.IntN(2)
-			collectors[0].Merge(collectors[1].Page(""))
-			collectors[1].Merge(collectors[0].Page(""))
+			collectors[0].Merge(kickOff, collectors[1].Page(""))
+			collectors[1].Merge(kickOff, collectors[0].Page(""))
 		}
 		for round := range int64(40) {
 			counts := &nodes[[]string{"a", "b"}[random.IntN(2)]][0]
@@ -123,14 +123,14 @@ func TestACollectorsRestartOrCutLeavesNoDipInTheTrend(t *testing.T) {
 		now := kickOff.Add(i * 1300 * time.Millisecond)
 		switch steady.Count(now, round); {
 		case i == 10:
-			troubled.Merge(steady.Page(""))
+			troubled.Merge(kickOff, steady.Page(""))
 		case i > 10 && i%7 == 0:
 			troubled.Count(now.Add(-600*time.Millisecond), nil)
 		case i > 10:
 			troubled.Count(now.Add(-600*time.Millisecond), round)
 		}
 	}
-	troubled.Merge(steady.Page(""))
+	troubled.Merge(kickOff, steady.Page(""))
 	if trend := troubled.Summarize(Query{Broadcast: "cup"}).Broadcasts[0].Trend; slices.ContainsFunc(trend[1:], func(p Point) bool { return p.Viewers != 100 }) {
 		t.Error(trend)
 	}

@@ -11,8 +11,8 @@ import (
 const (
 	// idleRecordLife is how long a broadcast's figures outlast its last viewer. One that begins again after that starts from zero.
 	idleRecordLife = 6 * time.Hour
-	// A page of records ends once it has pageWeight shares, which is about 300 kB. A trend weighs about as much as trendWeight of them.
-	pageWeight, trendWeight = 2000, 30
+	// A page of records ends once it has pageWeight, which is about 300 kB.
+	pageWeight = 2000
 )
 
 // Collector adds up the counts of a fleet's nodes. The zero Collector is ready for use, from any goroutine.
@@ -34,12 +34,12 @@ func (c *Collector) tally(broadcast string, since int64) *tally {
 		c.tallies = map[string]*tally{}
 	}
 	if c.tallies[broadcast] == nil {
-		c.tallies[broadcast] = &tally{Record: Record{Broadcast: broadcast, Since: since, UsedAt: since, Nodes: map[string]Share{}}}
+		c.tallies[broadcast] = &tally{Record: newRecord(broadcast, since, since)}
 	}
 	return c.tallies[broadcast]
 }
 
-// Count takes one round: the counts of every node that answered, by its name. A silent node has no viewers, and keeps its totals.
+// Count takes one round: the counts of every node that answered, by the name that it was given. A silent node has no viewers, and keeps its totals.
 func (c *Collector) Count(now time.Time, round map[string][]Counts) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -48,12 +48,12 @@ func (c *Collector) Count(now time.Time, round map[string][]Counts) {
 	for node, all := range round {
 		for _, counts := range all {
 			t := c.tally(counts.Broadcast, at)
-			share, gauges := t.Nodes[node], present[t]
-			if counts.Gauges.Viewers > 0 || counts.Totals.attempts() != share.Current.attempts() {
+			if t.take(node, shareOf(counts)) || counts.Gauges.Viewers > 0 {
 				t.UsedAt = at
 			}
+			gauges := present[t]
 			gauges.add(counts.Gauges)
-			t.Nodes[node], present[t] = share.read(counts), gauges
+			present[t] = gauges
 		}
 	}
 	for _, t := range c.tallies {
@@ -71,9 +71,11 @@ func (c *Collector) Count(now time.Time, round map[string][]Counts) {
 	c.forget(now)
 }
 
+func (r *Record) expired(now time.Time) bool { return now.Sub(utc(r.UsedAt)) > idleRecordLife }
+
 // forget drops the broadcasts that have long been idle, and the least important ones if there are still too many.
 func (c *Collector) forget(now time.Time) {
-	maps.DeleteFunc(c.tallies, func(_ string, t *tally) bool { return now.Sub(utc(t.UsedAt)) > idleRecordLife })
+	maps.DeleteFunc(c.tallies, func(_ string, t *tally) bool { return t.expired(now) })
 	if len(c.tallies) > MaxBroadcasts {
 		for _, t := range c.ranked()[MaxBroadcasts:] {
 			delete(c.tallies, t.Broadcast)
@@ -96,18 +98,21 @@ func (c *Collector) Page(after string) (page []Record) {
 	weight := 0
 	for _, broadcast := range slices.Sorted(maps.Keys(c.tallies)) {
 		if t := c.tallies[broadcast]; broadcast > after && weight < pageWeight {
-			page, weight = append(page, t.clone()), weight+len(t.Nodes)+trendWeight
+			page, weight = append(page, t.clone()), weight+t.Weight()
 		}
 	}
 	return page
 }
 
-// Merge takes in a page of another Collector.
-func (c *Collector) Merge(page []Record) {
+// Merge takes in the records of another Collector, or of a Register.
+func (c *Collector) Merge(now time.Time, page []Record) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.forget(now)
 	for _, record := range page {
-		c.tally(record.Broadcast, record.Since).merge(record)
+		if !record.expired(now) {
+			c.tally(record.Broadcast, record.Since).merge(record)
+		}
 	}
 }
 
@@ -120,6 +125,27 @@ type Query struct {
 type Summary struct {
 	Answered   int // nodes, in the latest round
 	Broadcasts []Figures
+}
+
+// CatchUp raises the peaks and totals to those of another collector, which may know of nodes that this one has missed.
+func (s *Summary) CatchUp(other Summary) {
+	places := map[string]int{}
+	for place, figures := range s.Broadcasts {
+		places[figures.Broadcast] = place
+	}
+	for _, theirs := range other.Broadcasts {
+		place, known := places[theirs.Broadcast]
+		if !known {
+			s.Broadcasts = append(s.Broadcasts, theirs)
+			continue
+		}
+		ours := &s.Broadcasts[place]
+		ours.Since = min(ours.Since, theirs.Since)
+		if ours.Totals.catchUp(theirs.Totals); theirs.Peak.Viewers > ours.Peak.Viewers {
+			ours.Peak = theirs.Peak
+		}
+	}
+	slices.SortStableFunc(s.Broadcasts, func(a, b Figures) int { return cmp.Compare(b.Gauges.Viewers, a.Gauges.Viewers) })
 }
 
 // Summarize answers a query.
@@ -136,7 +162,7 @@ func (c *Collector) Summarize(query Query) Summary {
 			figures.Totals.add(share.sum())
 		}
 		if query.Broadcast != "" {
-			figures.Trend = slices.Clone(t.Trend.Points)
+			figures.Trend = t.Trend.chart(t.gauges.Viewers == 0, c.roundAt.Unix())
 		}
 		summary.Broadcasts = append(summary.Broadcasts, figures)
 	}

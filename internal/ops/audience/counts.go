@@ -49,14 +49,28 @@ type Totals struct {
 	FirstFrames           [len(FirstFrameBounds) + 1]int64 // sessions in each bucket
 	FirstFrameTime        time.Duration                    // of all those together
 	Refusals              map[signal.Reason]int64
+	// WatchTime and FrozenTime have wrapped around so often. Read them with WatchSeconds and FrozenSeconds.
+	WatchWraps, FrozenWraps int64
 }
 
+func (t *Totals) watched() longTime { return longTime{t.WatchWraps, t.WatchTime} }
+func (t *Totals) frozen() longTime  { return longTime{t.FrozenWraps, t.FrozenTime} }
+
+func (t *Totals) setWatched(to longTime) { t.WatchWraps, t.WatchTime = to.wraps, to.rest }
+func (t *Totals) setFrozen(to longTime)  { t.FrozenWraps, t.FrozenTime = to.wraps, to.rest }
+
+// WatchSeconds returns the time that all viewers together have watched.
+func (t *Totals) WatchSeconds() float64 { return t.watched().seconds() }
+
+// FrozenSeconds returns the part of WatchSeconds for which they were frozen.
+func (t *Totals) FrozenSeconds() float64 { return t.frozen().seconds() }
+
 // combine sets each counter to a function of itself and the same counter of another.
-func (t *Totals) combine(other Totals, with func(a, b int64) int64) {
-	times := func(a, b time.Duration) time.Duration { return time.Duration(with(int64(a), int64(b))) }
+func (t *Totals) combine(other Totals, with func(a, b int64) int64, times func(a, b longTime) longTime) {
 	t.Sessions, t.Freezes = with(t.Sessions, other.Sessions), with(t.Freezes, other.Freezes)
-	t.WatchTime, t.FrozenTime = times(t.WatchTime, other.WatchTime), times(t.FrozenTime, other.FrozenTime)
-	t.FirstFrameTime = times(t.FirstFrameTime, other.FirstFrameTime)
+	t.setWatched(times(t.watched(), other.watched()))
+	t.setFrozen(times(t.frozen(), other.frozen()))
+	t.FirstFrameTime = time.Duration(with(int64(t.FirstFrameTime), int64(other.FirstFrameTime)))
 	for bucket, sessions := range other.FirstFrames {
 		t.FirstFrames[bucket] = with(t.FirstFrames[bucket], sessions)
 	}
@@ -69,10 +83,14 @@ func (t *Totals) combine(other Totals, with func(a, b int64) int64) {
 	}
 }
 
-func (t *Totals) add(other Totals) { t.combine(other, func(a, b int64) int64 { return a + b }) }
+func (t *Totals) add(other Totals) {
+	t.combine(other, func(a, b int64) int64 { return a + b }, longTime.plus)
+}
 
 // catchUp takes in another reading of the same counters, which may be earlier or later.
-func (t *Totals) catchUp(other Totals) { t.combine(other, func(a, b int64) int64 { return max(a, b) }) }
+func (t *Totals) catchUp(other Totals) {
+	t.combine(other, func(a, b int64) int64 { return max(a, b) }, longTime.atLeast)
+}
 
 func (t *Totals) countFirstFrame(took time.Duration) {
 	bucket, _ := slices.BinarySearch(FirstFrameBounds[:], took)

@@ -52,8 +52,8 @@ func (f Figures) Describe() Broadcast {
 	maps.Copy(refusals, f.Totals.Refusals)
 	return Broadcast{
 		Name: f.Broadcast, Since: utc(f.Since), Viewers: f.Gauges.Viewers, Peak: int(f.Peak.Viewers), PeakAt: utc(f.Peak.At),
-		Sessions: f.Totals.Sessions, WatchSeconds: seconds(f.Totals.WatchTime.Milliseconds()), FirstFrameMS: Percentiles{firstFrame(0.5), firstFrame(0.99)},
-		Frozen: f.Gauges.Frozen, Freezes: f.Totals.Freezes, FrozenSeconds: seconds(f.Totals.FrozenTime.Milliseconds()),
+		Sessions: f.Totals.Sessions, WatchSeconds: f.Totals.WatchSeconds(), FirstFrameMS: Percentiles{firstFrame(0.5), firstFrame(0.99)},
+		Frozen: f.Gauges.Frozen, Freezes: f.Totals.Freezes, FrozenSeconds: f.Totals.FrozenSeconds(),
 		Layers: f.Gauges.Layers, OnBest: f.Gauges.OnBest, Refusals: refusals, Trend: f.Trend,
 	}
 }

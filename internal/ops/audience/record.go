@@ -19,39 +19,37 @@ type Record struct {
 	Nodes         structmap.Map[Share]
 }
 
-// Share is what one node has counted of a broadcast, through all its restarts.
-type Share struct {
-	_struct struct{} `codec:",toarray"` //nolint:unused // the codec reads its tag
-
-	Epoch            int64
-	Earlier, Current Totals // before that epoch, and in it
+func newRecord(broadcast string, since, usedAt int64) Record {
+	return Record{Broadcast: broadcast, Since: since, UsedAt: usedAt, Nodes: map[string]Share{}}
 }
 
-func (s Share) sum() Totals {
-	s.Earlier.add(s.Current)
-	return s.Earlier
+// take merges in a reading of a node's share, and reports whether that tells of a new session or refusal.
+func (r *Record) take(node string, reading Share) (news bool) {
+	share, known := r.Nodes[node]
+	if known {
+		reading = share.merge(reading)
+	}
+	r.Nodes[node] = reading
+	return reading.Earlier.attempts()+reading.Current.attempts() > share.Earlier.attempts()+share.Current.attempts()
 }
 
-// read returns the share after the node itself has given new counts.
-func (s Share) read(counts Counts) Share {
-	if counts.Epoch != s.Epoch {
-		s = Share{Epoch: counts.Epoch, Earlier: s.sum()}
+// Weight is the record's size, in units of about 150 bytes.
+func (r *Record) Weight() int {
+	const pointsPerUnit = 8
+	weight := 1 + len(r.Trend.Points)/pointsPerUnit
+	for _, share := range r.Nodes {
+		weight += 1 + len(share.Parts)
 	}
-	s.Current.catchUp(counts.Totals)
-	return s
+	return weight
 }
 
-// merge returns the share with what another collector knows of it.
-func (s Share) merge(other Share) Share {
-	if other.Epoch > s.Epoch {
-		s, other = other, s
+// Rename files each share under the name that a function gives for its node.
+func (r *Record) Rename(name func(string) string) {
+	shares := r.Nodes
+	r.Nodes = map[string]Share{}
+	for node, share := range shares {
+		r.take(name(node), share)
 	}
-	if other.Epoch < s.Epoch {
-		other = Share{Earlier: other.sum()}
-	}
-	s.Earlier.catchUp(other.Earlier)
-	s.Current.catchUp(other.Current)
-	return s
 }
 
 func (r *Record) merge(other Record) {
@@ -61,7 +59,7 @@ func (r *Record) merge(other Record) {
 	}
 	r.Trend.merge(other.Trend)
 	for node, share := range other.Nodes {
-		r.Nodes[node] = r.Nodes[node].merge(share)
+		r.take(node, share)
 	}
 }
 
@@ -126,6 +124,30 @@ func (t *Trend) merge(other Trend) {
 	*t = Trend{Step: max(t.Step, other.Step)}
 	for _, point := range points {
 		t.add(point)
+	}
+}
+
+// chart returns at most trendPoints points, between which a line may be drawn. A trend keeps none for the
+// time in which nobody watches, so this adds zeros at both ends of each gap, and at the end if the audience is gone by a time.
+func (t Trend) chart(gone bool, by int64) []Point {
+	for ; ; t.coarsen(2 * max(t.Step, 1)) {
+		var points []Point
+		for i, point := range t.Points {
+			if before := point.At - t.Step; i > 0 && point.Viewers > 0 && points[len(points)-1].At < before {
+				points = append(points, Point{At: before})
+			}
+			points = append(points, point)
+			switch after, last := point.At+t.Step, i == len(t.Points)-1; {
+			case point.Viewers == 0:
+			case !last && after < t.Points[i+1].At:
+				points = append(points, Point{At: after})
+			case last && gone:
+				points = append(points, Point{At: min(after, max(by, point.At+1))})
+			}
+		}
+		if len(points) <= trendPoints {
+			return points
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -18,8 +19,8 @@ const (
 	MaxBroadcasts = 3000
 	// A refusal adds a broadcast only while there are fewer than maxRefusedBroadcasts, since a client can make names up.
 	maxRefusedBroadcasts = MaxBroadcasts / 3
-	// idleEntryLife is how long a node keeps the counts of a broadcast with no viewers and no refusals. Every collector and scrape has read them by then.
-	idleEntryLife = 10 * time.Minute
+	// RestAfter is how long a broadcast goes without viewers and refusals before it rests. Rounds and scrapes then leave it out, and only Records has it.
+	RestAfter = 10 * time.Minute
 	// A viewer counts as watching for servedLife after its edge last looked after it, which an overloaded edge may do a second late.
 	servedLife = 1500 * time.Millisecond
 	// observeInterval is the time between two looks at the viewers, each of which costs a few cache misses for every viewer.
@@ -39,6 +40,7 @@ type Register struct {
 	mu         sync.Mutex
 	visits     []*Visit
 	entries    map[string]*entry
+	resting    map[string]*entry
 	observedAt mono.Time
 	resumedAt  mono.Time // after the latest pause
 }
@@ -64,15 +66,21 @@ func (r *Register) AddEnded(visit *Visit, session string) {
 
 // ObserveIfDue is for a caller that comes by ten times a second.
 func (r *Register) ObserveIfDue(now mono.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	if now.Sub(r.observedAt) >= observeInterval {
-		r.Observe(now)
+		r.observe(now)
 	}
 }
 
-// Observe looks at every viewer, and counts the time since the last call. Only one goroutine may observe.
+// Observe looks at every viewer, and counts the time since the last call.
 func (r *Register) Observe(now mono.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.observe(max(now, r.observedAt))
+}
+
+func (r *Register) observe(now mono.Time) {
 	span := now.Sub(0).Truncate(time.Millisecond) - r.observedAt.Sub(0).Truncate(time.Millisecond)
 	if r.observedAt = now; span > pauseThreshold {
 		span, r.resumedAt = 0, now
@@ -102,7 +110,11 @@ func (r *Register) entry(broadcast string, limit int) *entry {
 		broadcast = Other
 	}
 	if r.entries == nil {
-		r.entries = map[string]*entry{}
+		r.entries, r.resting = map[string]*entry{}, map[string]*entry{}
+	}
+	if rested := r.resting[broadcast]; rested != nil {
+		r.entries[rested.Broadcast] = rested
+		delete(r.resting, broadcast)
 	}
 	if r.entries[broadcast] == nil {
 		broadcast = strings.Clone(broadcast) // it may be a part of a long request
@@ -122,7 +134,7 @@ func (r *Register) Refuse(now mono.Time, broadcast string, reason signal.Reason)
 	counts.Totals.Refusals[reason]++
 }
 
-// Counts returns the node's counts, the largest audience first, and forgets the broadcasts that have long been idle.
+// Counts returns the node's counts, the largest audience first, and lets the broadcasts rest that have long been idle.
 func (r *Register) Counts(now mono.Time) []Counts {
 	r.mu.Lock()
 	all, paused := make([]Counts, 0, len(r.entries)), len(r.visits) > 0 && now.Sub(r.observedAt) > pauseThreshold
@@ -130,14 +142,41 @@ func (r *Register) Counts(now mono.Time) []Counts {
 		counts := kept.Counts
 		if counts.Totals.Refusals = maps.Clone(counts.Totals.Refusals); paused {
 			counts.Gauges = Gauges{}
-		} else if now.Sub(kept.usedAt) > idleEntryLife {
+		} else if now.Sub(kept.usedAt) > RestAfter {
+			r.resting[broadcast] = kept
 			delete(r.entries, broadcast)
 		}
 		all = append(all, counts)
 	}
+	r.forget(now)
 	r.mu.Unlock()
 	slices.SortFunc(all, largestFirst)
 	return all
+}
+
+// forget drops resting broadcasts as a Collector would: those that have expired, and then the unwatched and the oldest if there are too many.
+func (r *Register) forget(now mono.Time) {
+	maps.DeleteFunc(r.resting, func(_ string, e *entry) bool { return now.Sub(e.usedAt) > idleRecordLife })
+	if excess := len(r.resting) - MaxBroadcasts; excess > 0 {
+		for _, e := range slices.SortedFunc(maps.Values(r.resting), func(a, b *entry) int {
+			return cmp.Or(cmp.Compare(min(a.Totals.WatchTime, 1), min(b.Totals.WatchTime, 1)), cmp.Compare(a.usedAt, b.usedAt))
+		})[:excess] {
+			delete(r.resting, e.Broadcast)
+		}
+	}
+}
+
+// Records returns all that the node has counted, also of resting broadcasts, for a Collector to merge.
+func (r *Register) Records(now mono.Time, clock time.Time) (records []Record) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, kept := range slices.AppendSeq(slices.Collect(maps.Values(r.entries)), maps.Values(r.resting)) {
+		record, share := newRecord(kept.Broadcast, time.UnixMicro(kept.Epoch).Unix(), clock.Add(kept.usedAt.Sub(now)).Unix()), shareOf(kept.Counts)
+		share.Current.Refusals = maps.Clone(share.Current.Refusals)
+		record.take(r.Node, share)
+		records = append(records, record)
+	}
+	return records
 }
 
 // Find describes the oldest of the connected sessions that match, up to a limit, and returns how many match in all.

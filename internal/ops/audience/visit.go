@@ -10,7 +10,7 @@ import (
 
 // Viewer is an edge's side of a Visit.
 type Viewer interface {
-	// Observe is called from the goroutine that calls Register.Observe. It must not wait.
+	// Observe is called from any goroutine, with the Register's lock held. It must not wait.
 	Observe(now mono.Time) Observation
 	// Inspect calls back from any goroutine, unless the session ends first.
 	Inspect(func(Detail))
@@ -102,7 +102,7 @@ func (v *Visit) count(now mono.Time, seen Observation, watching bool, span time.
 	}
 	history.Layer = seen.Layer
 	history.watch(span.Milliseconds())
-	totals.WatchTime += span
+	totals.setWatched(totals.watched().plus(longTime{rest: span}))
 	if gauges.Viewers++; seen.Layer >= 0 {
 		gauges.Layers[seen.Layer]++
 	}
@@ -119,7 +119,7 @@ func (v *Visit) count(now mono.Time, seen Observation, watching bool, span time.
 		totals.Freezes++
 	}
 	history.Frozen += span.Milliseconds()
-	totals.FrozenTime += span
+	totals.setFrozen(totals.frozen().plus(longTime{rest: span}))
 	gauges.Frozen++
 }
 

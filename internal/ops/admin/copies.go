@@ -1,0 +1,110 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/peers"
+	"spillway.example/spillway/internal/ops/audience"
+)
+
+// This file sees to it that no node has the only copy of a count for long, and that none leaves with one.
+
+const (
+	// A collector fetches another's records as often as about 30 kB/s allows: in every round for a few broadcasts, and at least once a minute.
+	mergePerWeight, longestMergeInterval = 5 * time.Millisecond, time.Minute
+	// catchUpPoll is how often an origin that has just started looks for others to copy from.
+	catchUpPoll = 20 * time.Millisecond
+)
+
+// CaughtUp reports whether the origin has copied the records of the others that answer, since it started.
+func (c *Collector) CaughtUp() bool { return c.caughtUp.Load() }
+
+// KeepMerging has an origin fetch the others' records whenever it is among the first few, until the context ends.
+// They may have counted a node that this one has missed. Joined reports whether the origin knows who they are.
+func (c *Collector) KeepMerging(ctx context.Context, joined func() bool) {
+	var dueAt map[string]mono.Time
+	for pause := catchUpPoll; ; {
+		knowsAll := joined()
+		if slices.Contains(c.origins(collectingOrigins), c.others.Name) {
+			dueAt = c.merge(ctx, dueAt)
+		}
+		if knowsAll {
+			c.caughtUp.Store(true)
+			pause = shortestRound
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pause):
+		}
+	}
+}
+
+// merge fetches from the other collectors, and from the origin whose place this one may have taken, if they are due. It returns when each is due next.
+func (c *Collector) merge(ctx context.Context, dueAt map[string]mono.Time) map[string]mono.Time {
+	var mu sync.Mutex
+	var fetches sync.WaitGroup
+	next := map[string]mono.Time{}
+	for _, origin := range c.origins(collectingOrigins + 1) {
+		fetches.Go(func() {
+			at := dueAt[origin]
+			if now := mono.Now(); origin != c.others.Name && now >= at {
+				at = now.Add(c.fetch(ctx, origin))
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			next[origin] = at
+		})
+	}
+	fetches.Wait()
+	return next
+}
+
+// fetch merges an origin's records, and returns how long to leave it alone.
+func (c *Collector) fetch(ctx context.Context, origin string) (rest time.Duration) {
+	for after := ""; ; {
+		page, answered := peers.Call(ctx, c.others, []string{origin}, recordsCall, after)[origin]
+		if !answered {
+			return 0
+		}
+		if len(page) == 0 {
+			return min(rest, longestMergeInterval)
+		}
+		c.take(page)
+		for _, record := range page {
+			after, rest = record.Broadcast, rest+time.Duration(record.Weight())*mergePerWeight
+		}
+	}
+}
+
+func (c *Collector) take(records []audience.Record) {
+	for i := range records {
+		records[i].Rename(fleet.GivenName) // release 0.7.0 files a namesake's share under its alias
+	}
+	c.collector.Merge(time.Now(), records)
+}
+
+// HandOver gives the origins that go on collecting all that this node has counted and collected. It fails if there are some, and none has taken it.
+func (c *Collector) HandOver(ctx context.Context) error {
+	var heirs []string
+	for _, member := range c.others.Members().Alive {
+		if member.Has(fleet.Origin) && !member.Drained && member.Name != c.others.Name && len(heirs) < collectingOrigins {
+			heirs = append(heirs, member.Name)
+		}
+	}
+	c.register.Observe(mono.Now())
+	c.take(c.register.Records(mono.Now(), time.Now()))
+	for page := c.collector.Page(""); len(page) > 0 && len(heirs) > 0; page = c.collector.Page(page[len(page)-1].Broadcast) {
+		silent := peers.Silent(heirs, peers.Call(ctx, c.others, heirs, handOverCall, page))
+		if heirs = slices.DeleteFunc(heirs, func(heir string) bool { return slices.Contains(silent, heir) }); len(heirs) == 0 {
+			return errors.New("no other origin has answered")
+		}
+	}
+	return nil
+}
