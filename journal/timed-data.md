@@ -12,8 +12,8 @@
 **The latest, once.** Every keyframe repeats the latest message, and every join, layer switch, skip and move begins at a keyframe. Clients keep the highest serial number that they have shown.
 So neither rule needs a case of its own.
 
-**Serial numbers.** A door's clock alone would lose a message that follows one from a door whose clock is ahead. So the door first asks the origins for their latest, and goes above it.
-It then gives the message to all origins, and answers once the one on air has it.
+**Serial numbers.** A door's clock alone would lose a message that follows one from a door whose clock is ahead. So the door first asks the origins for their latest, and the origin on air numbers the message above all of them.
+At first the door chose the number, which [lost messages](bugs/messages-had-no-owner.md).
 
 **What went wrong on the way.**
 - At first only origins with a sender kept messages, and a new session fetched the latest from them. A drained origin leaves the member list before its sender's next offer, so the message was lost. Every origin now keeps a post for a minute.

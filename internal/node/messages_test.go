@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/client"
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
@@ -54,7 +55,7 @@ func TestTheLatestMessageFollowsItsStreamToAnotherOrigin(t *testing.T) {
 		viewer := c.joinGame(edge)
 		c.wantMessages(viewer)
 		fromAFastClock := timed.Message{Serial: uint64(time.Now().Add(time.Hour).UnixMicro()), Text: "0:0"}
-		testkit.Must(one.origin.PostMessage(media.StreamID{Broadcast: "cup", Stream: "game"}, fromAFastClock))
+		testkit.Must(one.origin.OrderMessage(timed.Post{Stream: media.StreamID{Broadcast: "cup", Stream: "game"}, Message: fromAFastClock, By: mono.Never}))
 		for _, text := range []string{"1:0", "1:0", "\ufeff2:0"} {
 			c.expect(c.postMessage(edge, token.Publish, text), 204, "")
 		}

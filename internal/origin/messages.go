@@ -2,7 +2,6 @@ package origin
 
 import (
 	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,102 +14,164 @@ import (
 	"spillway.example/spillway/internal/media/timed"
 )
 
+// The origin whose sender is on air owns a stream's timed messages: it alone takes, refuses and numbers them.
+// Every other origin keeps a copy, in case a sender there is next.
+
 const (
-	// A stream takes messagesPerSecond, after a burst of messageBurst. That many also wait for its next frame.
+	// A stream takes messagesPerSecond, after a burst of messageBurst.
 	messagesPerSecond, messageBurst = 10, 20
-	// messageLife is how long a stream's latest message outlasts its last sender here: through a reconnect, but not until the next match.
+	// messageLife is how long a stream's latest message outlasts its last sender: through a reconnect, but not until the next match.
 	messageLife = time.Minute
+	// sharedLife is how much of that time it is offered to other origins. They would otherwise give it back to one that had just let it go.
+	sharedLife = messageLife * 5 / 6
 	// maxMessageLogs is more than a fleet has streams. Beyond it, only streams with a sender here get a log.
 	maxMessageLogs = catalog.MaxStreams + MaxSenders
 )
 
 // messageLog holds a stream's recent timed messages. Its senders' shards read recent; all else belongs to the origin's lock.
 type messageLog struct {
-	recent    atomic.Pointer[[]timed.Message] // oldest first; a list never changes
+	recent    atomic.Pointer[timed.Log]
 	posts     *rate.Limiter
 	senders   int
-	idleSince mono.Time // when the last sender left, or the last message came
+	idleSince mono.Time // when the stream was last known to have a sender at any origin
 }
 
 // load returns nothing from a nil log.
-func (l *messageLog) load() []timed.Message {
+func (l *messageLog) load() timed.Log {
 	if l == nil || l.recent.Load() == nil {
 		return nil
 	}
 	return *l.recent.Load()
 }
 
-func (l *messageLog) latest() timed.Message {
-	if recent := l.load(); len(recent) > 0 {
-		return recent[len(recent)-1]
-	}
-	return timed.Message{}
-}
-
-// add ignores a message that a later one has overtaken.
-func (l *messageLog) add(message timed.Message) {
-	if recent := l.load(); message.Serial > l.latest().Serial {
-		l.recent.Store(new(append(slices.Clone(recent[max(len(recent)-messageBurst+1, 0):]), message)))
-	}
+func (l *messageLog) add(message timed.Message, at mono.Time) {
+	l.recent.Store(new(l.load().With(timed.Entry{Message: message, At: at})))
 }
 
 func (l *messageLog) leave(now mono.Time) { l.senders, l.idleSince = l.senders-1, now }
 
-// messageLogs has a log for each stream that has, or has lately had, a sender or a message here.
+func (l *messageLog) idle(now mono.Time) time.Duration {
+	if l.senders > 0 {
+		return 0
+	}
+	return now.Sub(l.idleSince)
+}
+
+// messageLogs has a log for each stream that has, or has lately had, a sender here or a message anywhere.
 type messageLogs map[media.StreamID]*messageLog
 
 // find returns nil for any other stream.
 func (logs messageLogs) find(now mono.Time, stream media.StreamID) *messageLog {
-	maps.DeleteFunc(logs, func(_ media.StreamID, l *messageLog) bool {
-		return l.senders == 0 && now.Sub(l.idleSince) > messageLife
-	})
-	return logs[stream]
+	if l := logs[stream]; l != nil && l.idle(now) <= messageLife {
+		return l
+	}
+	return nil
 }
 
-// open returns a stream's log, which it begins if need be, and keeps that for another messageLife at least.
+// open returns a stream's log, which it begins if need be.
 func (logs messageLogs) open(now mono.Time, stream media.StreamID) *messageLog {
 	if logs.find(now, stream) == nil {
 		logs[stream] = &messageLog{posts: rate.NewLimiter(messagesPerSecond, messageBurst)}
 	}
-	logs[stream].idleSince = now
 	return logs[stream]
 }
 
-// join returns the log for a new sender, which brings the latest message that the other origins have.
-func (logs messageLogs) join(now mono.Time, request signal.PublishRequest) *messageLog {
-	log := logs.open(now, request.Stream)
-	log.senders++
-	log.add(request.Message)
-	return log
+// join gives a new sender its log. The sender brings the latest message that the other origins have.
+func (logs messageLogs) join(now mono.Time, s *sender, latest timed.Message) {
+	s.messages = logs.open(now, s.stream)
+	s.messages.senders++
+	s.messages.add(latest, 0)
+	s.messageWriter = timed.NewWriter(s.messages.load().Latest())
+	s.messagesCarried.Store(s.messageWriter.Carried())
 }
 
-// LatestMessage returns a stream's latest timed message, or the zero one.
-func (o *Origin) LatestMessage(stream media.StreamID) timed.Message {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.messages.find(mono.Now(), stream).latest()
-}
-
-// PostMessage has the stream's senders here carry a message. It reports whether one of them is on air, so that viewers get it.
-// An origin without a sender keeps the message too, in case the sender fails over to it.
-func (o *Origin) PostMessage(stream media.StreamID, message timed.Message) (onAir bool, err error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if len(o.messages) >= maxMessageLogs && o.messages.find(mono.Now(), stream) == nil {
-		return false, nil
+// writeMessages puts messages into a frame. Any keyframe of a sender that is not on air may be the first that viewers get of it.
+func (s *sender) writeMessages(now mono.Time, frame *media.Frame) {
+	log, repeat := s.messages.load(), 0
+	if s.orders.State != signal.OnAir {
+		repeat = len(log.Owed(now))
 	}
-	log := o.messages.open(mono.Now(), stream)
+	s.messageWriter.Write(frame, log, repeat)
+	s.messagesCarried.Store(s.messageWriter.Carried())
+}
+
+// senderOnAir returns nil if no sender of the stream is on air here.
+func (o *Origin) senderOnAir(stream media.StreamID) (newest *sender) {
 	for s := range o.sessions {
-		if s.stream != stream || !s.onAir.Load() {
-			continue
-		}
-		if onAir = true; !s.sendsH264.Load() {
-			return false, signal.Refuse(signal.UnsupportedCodec, "messages travel in H.264 video, and %s has none", stream.Stream)
+		if s.stream == stream && s.onAir.Load() && (newest == nil || s.number > newest.number) {
+			newest = s
 		}
 	}
-	if !log.posts.Allow() {
-		return false, signal.Refuse(signal.RateLimited, "a stream takes %d messages a second", messagesPerSecond)
+	return newest
+}
+
+// MessageState returns a stream's latest timed message, and whether this origin is the one to take the next.
+func (o *Origin) MessageState(stream media.StreamID) timed.State {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := mono.Now()
+	return timed.State{Message: o.messages.find(now, stream).load().Latest(), OnAir: o.senderOnAir(stream) != nil, Clock: now}
+}
+
+// OrderMessage puts a message after all that the stream has had, for the next frame of the sender on air. It returns a copy
+// for the other origins, which ends with that message. Errors are *signal.Refusal, and a refused message is not kept.
+func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now, s := mono.Now(), o.senderOnAir(post.Stream)
+	switch {
+	case now > post.By:
+		return timed.Copy{}, signal.Refuse(signal.Unavailable, "the message took too long to reach the origin")
+	case s == nil:
+		return timed.Copy{}, signal.Refuse(signal.Unavailable, "the sender of %s has just left the air", post.Stream.Stream)
+	case !s.sendsH264.Load():
+		return timed.Copy{}, signal.Refuse(signal.UnsupportedCodec, "messages travel in H.264 video, and %s has none", post.Stream.Stream)
+	case len(s.messages.load().After(s.messagesCarried.Load())) >= timed.MaxWaiting:
+		return timed.Copy{}, signal.Refuse(signal.RateLimited, "%d messages are waiting for the stream's next frame", timed.MaxWaiting)
+	case !s.messages.posts.Allow():
+		return timed.Copy{}, signal.Refuse(signal.RateLimited, "a stream takes %d messages a second", messagesPerSecond)
 	}
-	log.add(message)
-	return onAir, nil
+	post.Message.Serial = max(post.Message.Serial, s.messages.load().Latest().Serial+1)
+	s.messages.add(post.Message, now)
+	return timed.Copy{Stream: post.Stream, Sending: true, Messages: s.messages.load().Export(now, min(post.Copied, post.Message.Serial-1))}, nil
+}
+
+// MergeMessages takes another origin's copy, and returns the serial number of the latest message that this one then has.
+func (o *Origin) MergeMessages(theirs timed.Copy) (latest uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := mono.Now()
+	if o.messages.find(now, theirs.Stream) == nil && (len(theirs.Messages) == 0 || len(o.messages) >= maxMessageLogs) {
+		return 0
+	}
+	log := o.messages.open(now, theirs.Stream)
+	if theirs.Sending || len(theirs.Messages) > 0 { // two idle origins must not keep each other's log alive
+		log.idleSince = max(log.idleSince, now.Add(-theirs.Idle))
+	}
+	for _, aged := range theirs.Messages {
+		log.add(aged.Message, now.Add(-aged.Age))
+	}
+	return log.load().Latest().Serial
+}
+
+// SharedMessages drops the logs that have expired, and returns an empty copy for each stream whose messages other origins should have.
+func (o *Origin) SharedMessages() (copies []timed.Copy) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := mono.Now()
+	maps.DeleteFunc(o.messages, func(_ media.StreamID, l *messageLog) bool { return l.idle(now) > messageLife })
+	for stream, log := range o.messages {
+		if len(log.load()) > 0 && log.idle(now) < sharedLife {
+			copies = append(copies, timed.Copy{Stream: stream, Idle: log.idle(now), Sending: log.senders > 0})
+		}
+	}
+	return copies
+}
+
+// MessagesAfter returns what an origin lacks whose latest message of a stream has the given serial number.
+func (o *Origin) MessagesAfter(stream media.StreamID, serial uint64) []timed.Aged {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	now := mono.Now()
+	return o.messages.find(now, stream).load().Export(now, serial)
 }

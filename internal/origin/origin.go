@@ -20,7 +20,6 @@ import (
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -106,8 +105,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	o.admitted++
 	s.number = o.admitted
 	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past)
-	s.messages = o.messages.join(mono.Now(), request)
-	s.messageWriter = timed.NewWriter(s.messages.latest())
+	o.messages.join(mono.Now(), s, request.Message)
 	// ffmpeg, which takes no requests, encodes its first picture before it offers. No wait can make that a new one.
 	if offered.Remote.Sends = true; s.feedback.takesRequests() {
 		offered.Remote.Turns = approach{s, publication}

@@ -2,7 +2,6 @@ package frontdoor
 
 import (
 	"context"
-	"iter"
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
@@ -20,43 +19,47 @@ func (d *Door) checkLastSession(ctx context.Context, request signal.PublishReque
 	if len(d.config.Members().WithRole(fleet.Origin)) == 1 {
 		return latest, nil // it will have the offer itself
 	}
-	for message, err := range askOrigins(ctx, d, lastSessionWithin, limitCall, request) {
-		if signal.IsRefusal(err) {
-			return latest, err
+	origins := d.presentOrigins()
+	answers := askOrigins(ctx, d, origins, lastSessionWithin, limitCall, request)
+	for range origins {
+		answer := <-answers
+		if signal.IsRefusal(answer.err) {
+			return latest, answer.err
 		}
-		if message.Serial > latest.Serial {
-			latest = message
+		if answer.reply.Serial > latest.Serial {
+			latest = answer.reply
 		}
 	}
 	return latest, nil
 }
 
-// askOrigins calls every origin that is not absent, all at once, and yields the replies as they come. The calls go on if the caller stops early.
-func askOrigins[Request, Reply any](ctx context.Context, d *Door, within time.Duration, method rpc.Method[Request, Reply], request Request) iter.Seq2[Reply, error] {
-	type outcome struct {
-		reply Reply
-		err   error
-	}
-	return func(yield func(Reply, error) bool) {
-		view := d.config.Members()
-		origins := view.WithRole(fleet.Origin)
-		outcomes, calls := make(chan outcome, len(origins)), 0
-		for _, origin := range origins {
-			if view.IsAbsent(origin.Name) {
-				continue
-			}
-			calls++
-			go func() {
-				ctx, cancel := context.WithTimeout(ctx, within)
-				defer cancel()
-				reply, err := method.Call(ctx, d.config.Calls, origin.Name, request)
-				outcomes <- outcome{reply, err}
-			}()
-		}
-		for range calls {
-			if o := <-outcomes; !yield(o.reply, o.err) {
-				return
-			}
+// presentOrigins names the origins that are not absent.
+func (d *Door) presentOrigins() (names []string) {
+	view := d.config.Members()
+	for _, origin := range view.WithRole(fleet.Origin) {
+		if !view.IsAbsent(origin.Name) {
+			names = append(names, origin.Name)
 		}
 	}
+	return names
+}
+
+type originAnswer[Reply any] struct {
+	origin string
+	reply  Reply
+	err    error
+}
+
+// askOrigins calls some origins at once. The channel brings one answer from each. The calls go on if the caller stops reading.
+func askOrigins[Request, Reply any](ctx context.Context, d *Door, origins []string, within time.Duration, method rpc.Method[Request, Reply], request Request) <-chan originAnswer[Reply] {
+	answers := make(chan originAnswer[Reply], len(origins))
+	for _, origin := range origins {
+		go func() {
+			ctx, cancel := context.WithTimeout(ctx, within)
+			defer cancel()
+			reply, err := method.Call(ctx, d.config.Calls, origin, request)
+			answers <- originAnswer[Reply]{origin, reply, err}
+		}()
+	}
+	return answers
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/intake"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
@@ -15,17 +17,51 @@ import (
 )
 
 const (
-	latestMessageCall rpc.Method[media.StreamID, timed.Message] = "latest-message"
-	postMessageCall   rpc.Method[messageRequest, bool]          = "post-message"
+	latestMessageCall rpc.Method[media.StreamID, timed.State] = "latest-message"
+	orderMessageCall  rpc.Method[timed.Post, timed.Copy]      = "order-message"
+	postMessageCall   rpc.Method[messageRequest, bool]        = "post-message"
 )
 
+// postLife is how long after it reached the door's machine a post may be taken. It is less than a balancer
+// waits before it repeats the post at another door, after which the back end goes on to newer ones.
+const postLife = 2500 * time.Millisecond
+
+// messageRequest gives an origin a message that has its number. The previous release knows nothing of Copy:
+// its doors number a message themselves and send it to every origin, and its origins reply whether they are on air.
 type messageRequest struct {
 	Stream  media.StreamID
 	Message timed.Message
+	Copy    *timed.Copy
 }
 
-// postMessage gives a timed message to every origin, so that a standby has it too, and answers once the one on air has taken it.
-// Its serial number is the time, unless an origin has a later one from a door whose clock is ahead.
+// MessageKeeper is what a session service needs of an origin for timed messages.
+type MessageKeeper interface {
+	MessageState(media.StreamID) timed.State
+	OrderMessage(timed.Post) (timed.Copy, error)
+	MergeMessages(timed.Copy) (latest uint64)
+}
+
+func serveMessages(calls *rpc.Endpoint, origin MessageKeeper) {
+	latestMessageCall.Handle(calls, func(_ context.Context, stream media.StreamID) (timed.State, error) {
+		return origin.MessageState(stream), nil
+	})
+	orderMessageCall.Handle(calls, func(_ context.Context, post timed.Post) (timed.Copy, error) { return origin.OrderMessage(post) })
+	postMessageCall.Handle(calls, func(_ context.Context, r messageRequest) (onAir bool, _ error) {
+		switch {
+		case r.Copy != nil:
+			origin.MergeMessages(*r.Copy)
+		case origin.MessageState(r.Stream).OnAir:
+			_, err := origin.OrderMessage(timed.Post{Stream: r.Stream, Message: r.Message, By: mono.Never})
+			return err == nil, err
+		default:
+			origin.MergeMessages(timed.CopyOf(r.Stream, r.Message))
+		}
+		return false, nil
+	})
+}
+
+// postMessage has the origin on air number a timed message, and then copies it to the others, so that a standby has it too.
+// That origin alone takes or refuses it. Origins that the copy does not reach get it from the others later.
 func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	stream := media.StreamID{Broadcast: r.PathValue("broadcast"), Stream: r.PathValue("stream")}
 	if err := d.mayPublish(r); err != nil {
@@ -38,28 +74,120 @@ func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	came := time.Now().Add(-intake.Waited(r))
 	if !utf8.ValidString(text) || strings.Contains(text, "\x00") {
 		return signal.Refuse(signal.BadRequest, "a message must be text in UTF-8, with no zero byte")
 	}
 	if live, err := d.lineup.of(stream.Broadcast); err == nil && !live.Partial && !slices.Contains(live.Streams, stream) {
 		return signal.Refuse(signal.NotLive, "nobody is sending %s", stream.Stream)
 	}
-	message := timed.Message{Serial: uint64(time.Now().UnixMicro()), Text: strings.TrimPrefix(text, "\ufeff")}
-	ctx := context.WithoutCancel(r.Context()) // a standby's origin may answer after the one on air
-	for latest, err := range askOrigins(ctx, d, lastSessionWithin, latestMessageCall, stream) {
-		if err == nil {
-			message.Serial = max(message.Serial, latest.Serial+1)
+	post := posting{door: d, stream: stream, origins: d.presentOrigins(), deadline: came.Add(postLife)}
+	post.survey(r.Context())
+	taken, err := post.order(r.Context(), timed.Message{Serial: uint64(came.UnixMicro()), Text: strings.TrimPrefix(text, "\ufeff")})
+	if err != nil {
+		return err
+	}
+	post.spread(context.WithoutCancel(r.Context()), taken)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// posting is one message on its way to the origins.
+type posting struct {
+	door     *Door
+	stream   media.StreamID
+	origins  []string // those that are yet to have it
+	deadline time.Time
+	states   map[string]originState // of those that answered the survey
+}
+
+type originState struct {
+	timed.State
+	deadline mono.Time // the posting's, or a little earlier, by that origin's clock
+}
+
+// survey asks the origins for their states. Once it has one that may be on air, it waits only briefly for the rest.
+func (p *posting) survey(ctx context.Context) {
+	p.states = map[string]originState{}
+	answers := askOrigins(ctx, p.door, p.origins, time.Until(p.deadline), latestMessageCall, p.stream)
+	var enough <-chan time.Time
+	for range p.origins {
+		select {
+		case <-enough:
+			return
+		case answer := <-answers:
+			if answer.err != nil {
+				continue
+			}
+			p.states[answer.origin] = originState{answer.reply, answer.reply.Clock.Add(time.Until(p.deadline))}
+			if enough == nil && (answer.reply.OnAir || !answer.reply.Orders()) {
+				enough = time.After(lastSessionWithin)
+			}
 		}
 	}
-	var refusal error = signal.Refuse(signal.Unavailable, "no origin that answers has %s on air", stream.Stream)
-	for onAir, err := range askOrigins(ctx, d, sessionCallWithin, postMessageCall, messageRequest{stream, message}) {
-		if onAir {
-			w.WriteHeader(http.StatusNoContent)
-			return nil
-		}
-		if signal.IsRefusal(err) {
-			refusal = err
+}
+
+// order gives the message to its owner. If two origins are on air, as in a split, every door picks the same one.
+func (p *posting) order(ctx context.Context, message timed.Message) (timed.Copy, error) {
+	if len(p.states) == 0 || ctx.Err() != nil || time.Until(p.deadline) <= 0 {
+		return timed.Copy{}, p.unavailable()
+	}
+	owner, copied, mixed := "", message.Serial, false
+	for origin, state := range p.states {
+		message.Serial, copied, mixed = max(message.Serial, state.Serial+1), min(copied, state.Serial), mixed || !state.Orders()
+		if state.OnAir && (owner == "" || origin < owner) {
+			owner = origin
 		}
 	}
-	return refusal
+	if owner == "" && mixed {
+		return p.offerToPreviousRelease(ctx, message)
+	} else if owner == "" {
+		return timed.Copy{}, p.unavailable()
+	}
+	post := timed.Post{Stream: p.stream, Message: message, By: p.states[owner].deadline, Copied: copied}
+	answer := <-askOrigins(ctx, p.door, []string{owner}, time.Until(p.deadline), orderMessageCall, post)
+	if answer.err != nil && !signal.IsRefusal(answer.err) {
+		return timed.Copy{}, p.unavailable()
+	}
+	p.takenBy(owner)
+	return answer.reply, answer.err
+}
+
+// offerToPreviousRelease posts to the origins that may be of that release, which do not say beforehand whether they are on air.
+func (p *posting) offerToPreviousRelease(ctx context.Context, message timed.Message) (timed.Copy, error) {
+	origins := slices.DeleteFunc(slices.Clone(p.origins), func(origin string) bool { return p.states[origin].Orders() })
+	answers := askOrigins(context.WithoutCancel(ctx), p.door, origins, time.Until(p.deadline), postMessageCall, messageRequest{Stream: p.stream, Message: message})
+	refusal := p.unavailable()
+	for range origins {
+		if answer := <-answers; answer.reply {
+			p.takenBy(origins...)
+			return timed.CopyOf(p.stream, message), nil
+		} else if signal.IsRefusal(answer.err) {
+			refusal = answer.err
+		}
+	}
+	return timed.Copy{}, refusal
+}
+
+func (p *posting) takenBy(origins ...string) {
+	p.origins = slices.DeleteFunc(p.origins, func(origin string) bool { return slices.Contains(origins, origin) })
+}
+
+// spread copies what the owner has taken to the other origins, and waits for those that answered the survey.
+func (p *posting) spread(ctx context.Context, taken timed.Copy) {
+	request := messageRequest{p.stream, taken.Messages[len(taken.Messages)-1].Message, &taken}
+	answers := askOrigins(ctx, p.door, p.origins, postLife, postMessageCall, request)
+	awaited := func(origin string) bool { _, answered := p.states[origin]; return answered }
+	for late := time.After(time.Until(p.deadline)); slices.ContainsFunc(p.origins, awaited); {
+		select {
+		case answer := <-answers:
+			p.takenBy(answer.origin)
+		case <-late:
+			return
+		}
+	}
+}
+
+func (p *posting) unavailable() error {
+	return signal.Refuse(signal.Unavailable, "no origin that has %s on air answered within %v of the post", p.stream.Stream, postLife)
 }

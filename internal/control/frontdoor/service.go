@@ -73,8 +73,7 @@ type Origin interface {
 	NoteSourceFailed(session string)
 	Renew(session string, holder signal.Holder)
 	TakeLimit(signal.PublishRequest) error
-	LatestMessage(media.StreamID) timed.Message
-	PostMessage(media.StreamID, timed.Message) (onAir bool, err error)
+	MessageKeeper
 	Status(session string) (signal.SenderStatus, bool)
 }
 
@@ -118,18 +117,13 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 	if d.Origin != nil {
 		publishCall.Handle(calls, d.publish)
 		limitCall.Handle(calls, func(_ context.Context, request signal.PublishRequest) (timed.Message, error) {
-			return d.Origin.LatestMessage(request.Stream), d.Origin.TakeLimit(request)
+			return d.Origin.MessageState(request.Stream).Message, d.Origin.TakeLimit(request)
 		})
 		failedCall.Handle(calls, func(ctx context.Context, session string) (struct{}, error) {
 			d.Origin.NoteSourceFailed(session)
 			return d.end(ctx, session)
 		})
-		latestMessageCall.Handle(calls, func(_ context.Context, stream media.StreamID) (timed.Message, error) {
-			return d.Origin.LatestMessage(stream), nil
-		})
-		postMessageCall.Handle(calls, func(_ context.Context, request messageRequest) (bool, error) {
-			return d.Origin.PostMessage(request.Stream, request.Message)
-		})
+		serveMessages(calls, d.Origin)
 	}
 	loadCall.Handle(calls, d.poll)
 	itself := func(session string) string { return session }

@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-
-	"spillway.example/spillway/internal/media"
 )
 
 const (
@@ -51,35 +49,4 @@ func Parse(seiType int, payload []byte) (Message, bool) {
 	}
 	serial, err := strconv.ParseUint(string(rest[:serialDigits]), 16, 64)
 	return Message{serial, string(rest[serialDigits:])}, err == nil
-}
-
-// Writer puts messages into one sender's frames. It does no I/O.
-type Writer struct {
-	written [media.MaxLayers]uint64 // the latest serial number on each layer
-}
-
-// Write adds to a frame that nobody else has yet those of the recent messages that it is to carry. They are given oldest first.
-func (w *Writer) Write(frame *media.Frame, recent []Message) {
-	if frame.Codec != media.H264 || len(recent) == 0 || len(frame.Payloads)+len(recent) > media.MaxFramePayloads {
-		return
-	}
-	var units [][]byte
-	for i, message := range recent {
-		if message.Serial > w.written[frame.Track] || frame.Key && i == len(recent)-1 {
-			units, w.written[frame.Track] = append(units, message.unit()), message.Serial
-		}
-	}
-	at := 0
-	if frame.Preamble {
-		at = 1
-	}
-	frame.Payloads = slices.Insert(frame.Payloads, at, units...)
-}
-
-// NewWriter returns a writer for a sender that begins after a message. Its keyframes carry that one, and none before it.
-func NewWriter(latest Message) (w Writer) {
-	for layer := range w.written {
-		w.written[layer] = latest.Serial
-	}
-	return w
 }

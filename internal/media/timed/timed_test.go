@@ -14,9 +14,17 @@ import (
 var slice = []byte{0x41, 0x9a}
 
 // write returns the messages that a viewer finds in the next frame.
-func write(w *Writer, layer media.TrackID, key bool, recent ...Message) (found []Message) {
-	frame := &media.Frame{Codec: media.H264, Track: layer, Key: key, Payloads: [][]byte{slice}}
-	w.Write(frame, recent)
+func write(w *Writer, layer media.TrackID, key bool, recent ...Message) []Message {
+	return writeAt(w, layer, w.newest+1, key, recent...)
+}
+
+func writeAt(w *Writer, layer media.TrackID, at media.Position, key bool, recent ...Message) (found []Message) {
+	var log Log
+	for _, message := range recent {
+		log = log.With(Entry{Message: message})
+	}
+	frame := &media.Frame{Codec: media.H264, Track: layer, Position: at, Key: key, Payloads: [][]byte{slice}}
+	w.Write(frame, log, 0)
 	for kind, payload := range h264.SEI(testkit.Must(h264.Format{}.Unpack(nil, frame.Payloads))) {
 		if message, ok := Parse(kind, payload); ok {
 			found = append(found, message)
@@ -37,6 +45,37 @@ func TestEachLayerCarriesEachMessageOnceAndTheLatestInItsKeyframes(t *testing.T)
 	} {
 		if !slices.Equal(step.got, step.want) {
 			t.Errorf("frame %d has %v", i, step.got)
+		}
+	}
+}
+
+// A message is posted before every picture. The viewer has one layer up to a keyframe, and the other from there.
+func TestAChangeOfLayersLosesNoMessage(t *testing.T) {
+	const change, pictures = 20, 40
+	for lag := -10; lag <= 10; lag++ {
+		var w Writer
+		var posted, before, after []Message
+		for tick := range pictures {
+			posted = append(posted, Message{uint64(tick + 1), "m"})
+			if at := tick - max(-lag, 0); at >= 0 {
+				if found := writeAt(&w, 0, media.Position(at), at%change == 0, posted...); at < change {
+					before = append(before, found...)
+				}
+			}
+			if at := tick - max(lag, 0); at >= 0 {
+				if found := writeAt(&w, 1, media.Position(at), at%change == 0, posted...); at >= change {
+					after = append(after, found...)
+				}
+			}
+		}
+		var shown []Message
+		for _, message := range slices.Concat(before, after) {
+			if len(shown) == 0 || message.Serial > shown[len(shown)-1].Serial {
+				shown = append(shown, message)
+			}
+		}
+		if !slices.Equal(shown, posted) {
+			t.Errorf("with a lag of %d pictures, %d of %d messages were shown", lag, len(shown), len(posted))
 		}
 	}
 }

@@ -1,0 +1,89 @@
+package timed
+
+import (
+	"maps"
+	"slices"
+
+	"spillway.example/spillway/internal/media"
+)
+
+// layerStopped is how far a layer may trail the others before no viewer is taken to be on it.
+const layerStopped = 3 * media.Second
+
+// Writer puts messages into one sender's frames. It does no I/O.
+type Writer struct {
+	layers    [media.MaxLayers]layer
+	newest    media.Position            // of any layer
+	carriedAt map[uint64]media.Position // by serial number: the last picture in which a layer had a message for the first time
+}
+
+type layer struct {
+	written  uint64 // the latest serial number
+	position media.Position
+	begun    bool
+}
+
+// NewWriter returns a writer for a sender that begins after a message. Its keyframes carry that one, and none before it.
+func NewWriter(latest Message) (w Writer) {
+	for i := range w.layers {
+		w.layers[i].written = latest.Serial
+	}
+	return w
+}
+
+// Carried returns the serial number up to which every running layer has had the messages.
+func (w *Writer) Carried() uint64 {
+	carried, found := w.layers[0].written, false
+	for _, l := range w.layers {
+		if l.begun && w.newest-l.position <= layerStopped && (!found || l.written < carried) {
+			carried, found = l.written, true
+		}
+	}
+	return carried
+}
+
+// Write adds to a frame that nobody else has yet the messages that its layer has not had. Those that do not fit wait for the next.
+// A keyframe also repeats the latest, or as many of the last as repeat says, and all that a viewer who changes layers there may lack.
+func (w *Writer) Write(frame *media.Frame, log Log, repeat int) {
+	if frame.Codec != media.H264 {
+		return
+	}
+	l := &w.layers[frame.Track]
+	l.position, l.begun, w.newest = frame.Position, true, max(w.newest, frame.Position)
+	due, room := log.After(l.written), max(media.MaxFramePayloads-len(frame.Payloads), 0)
+	if frame.Key {
+		count := min(max(1, repeat, w.lacking(frame, log)), len(log), room)
+		due = log[len(log)-max(count, len(due)):]
+	}
+	var units [][]byte
+	for _, entry := range due[:min(len(due), room)] {
+		if units = append(units, entry.unit()); entry.Serial > l.written {
+			l.written = entry.Serial
+			w.noteCarried(entry.Serial, frame.Position+frame.Slip+frame.Skew, log)
+		}
+	}
+	at := 0
+	if frame.Preamble {
+		at = 1
+	}
+	frame.Payloads = slices.Insert(frame.Payloads, at, units...)
+}
+
+// lacking returns how many of the last messages some layer has not had in a picture before this one.
+func (w *Writer) lacking(frame *media.Frame, log Log) int {
+	carried := w.Carried()
+	for i, entry := range log {
+		if at, known := w.carriedAt[entry.Serial]; entry.Serial > carried || known && at >= frame.Position-frame.Skew {
+			return len(log) - i
+		}
+	}
+	return 0
+}
+
+func (w *Writer) noteCarried(serial uint64, at media.Position, log Log) {
+	if w.carriedAt == nil {
+		w.carriedAt = map[uint64]media.Position{}
+	}
+	maps.DeleteFunc(w.carriedAt, func(serial uint64, _ media.Position) bool { return serial < log[0].Serial })
+	w.carriedAt[serial] = max(w.carriedAt[serial], at)
+}

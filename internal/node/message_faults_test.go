@@ -1,0 +1,327 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/intake"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/sim/virtual"
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/senders"
+)
+
+// valve is the path of one node's calls to another. While it is shut, their bytes wait, as they do in a cut or at a paused process.
+type valve struct {
+	shutUntil time.Time
+	delay     func() time.Duration // of each write of the caller's
+}
+
+// valves holds the paths of calls to origins, as "from>to".
+type valves map[string]*valve
+
+// to sends a node's calls to some others through valves.
+func (v valves) to(c *cluster, targets ...string) func(*Config) {
+	return func(config *Config) {
+		config.CallVia = map[string]string{}
+		for _, target := range targets {
+			path := &valve{delay: func() time.Duration { return 0 }}
+			listener := testkit.Must(c.host.Listen(netip.MustParseAddrPort(anyPort)))
+			c.Cleanup(func() { listener.Close() })
+			v[config.Name+">"+target], config.CallVia[target] = path, listener.Addr().String()
+			go func() {
+				for front, err := listener.Accept(); err == nil; front, err = listener.Accept() {
+					member, _ := c.nodes[0].fleet.View().Find(target)
+					back, err := c.host.Dial(c.Context(), member.Link.String())
+					if err != nil {
+						front.Close()
+						continue
+					}
+					go path.carry(front, back, func() time.Duration { return path.delay() })
+					go path.carry(back, front, func() time.Duration { return 0 })
+				}
+			}()
+		}
+	}
+}
+
+func (v *valve) carry(from, to net.Conn, delay func() time.Duration) {
+	defer to.Close()
+	buffer := make([]byte, 1<<16)
+	for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
+		time.Sleep(max(delay(), time.Until(v.shutUntil)))
+		if _, err := to.Write(buffer[:n]); err != nil {
+			return
+		}
+	}
+}
+
+func (v *valve) shut(d time.Duration) { v.shutUntil = time.Now().Add(d) }
+
+// newMessageFleet starts the origins "one" and "two", and two edges as doors.
+func newMessageFleet(t *testing.T) (c *cluster, doors []*Node, paths valves) {
+	c, paths = newCluster(t), valves{}
+	c.add("one", "origin", paths.to(c, "two"))
+	c.add("two", "origin", paths.to(c, "one"))
+	return c, []*Node{c.add("a", "edge", paths.to(c, "one", "two")), c.add("b", "edge", paths.to(c, "one", "two"))}, paths
+}
+
+// sendGame starts a sender with a priority, and gives it time to go on air or to stand by.
+func (c *cluster) sendGame(origin, priority int, changes ...func(*senders.Config)) *senders.Sender {
+	config := senders.Config{
+		Stream: "game", Origin: c.nodes[origin].plan.Name, Priority: &priority, FrameRate: 15,
+		Layers: []senders.Layer{{Rate: 100 * link.Kbit}}, Keyframes: senders.Keyframes{Every: time.Second},
+	}
+	for _, change := range changes {
+		change(&config)
+	}
+	options := senders.Options{Doors: []string{c.nodes[origin].self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup"), Wait: true}
+	sender := testkit.Must(senders.Start(c.Context(), options, config))
+	c.Cleanup(sender.Close)
+	time.Sleep(3 * time.Second)
+	return sender
+}
+
+// readMessages has a viewer watch from now on. The function stops it, and returns the messages that it got.
+func (c *cluster) readMessages(door *Node) (stop func() []string) {
+	ctx, cancel := context.WithCancel(c.Context())
+	viewer, done := c.joinGame(door), make(chan []string)
+	go func() {
+		var got []string
+		for frame, err := viewer.Next(ctx); err == nil; frame, err = viewer.Next(ctx) {
+			got = append(got, frame.Messages...)
+		}
+		done <- got
+	}()
+	time.Sleep(time.Second)
+	return func() []string { cancel(); return <-done }
+}
+
+// post is one request of a back end's.
+type post struct {
+	text           string
+	sent, answered time.Time
+	status         int
+}
+
+func (c *cluster) timePost(door *Node, text string) post {
+	sent := time.Now()
+	status := c.postMessage(door, token.Publish, text).status
+	return post{text, sent, time.Now(), status}
+}
+
+// checkPosts compares the answers to posts with the messages of a viewer who watched throughout.
+func (c *cluster) checkPosts(posts []post, got []string, leastConfirmed int) {
+	c.Helper()
+	place, confirmed := map[string]int{}, 0
+	for i, text := range got {
+		if place[text] != 0 {
+			c.Fatalf("%q came twice", text)
+		}
+		place[text] = i + 1
+	}
+	for _, p := range posts {
+		if p.status == http.StatusNoContent {
+			confirmed++
+		}
+		if came := place[p.text] != 0; came != (p.status == http.StatusNoContent) && p.status != http.StatusServiceUnavailable {
+			c.Fatalf("%q got %d at %s; it reached the viewer: %v", p.text, p.status, p.answered.Format("04:05.000"), came)
+		}
+		for _, later := range posts {
+			if later.sent.After(p.answered) && place[later.text] != 0 && place[later.text] < place[p.text] {
+				c.Fatalf("%q came before %q, which had got %d when it was posted", later.text, p.text, p.status)
+			}
+		}
+	}
+	if confirmed < leastConfirmed {
+		c.Fatalf("only %d of %d posts were confirmed", confirmed, len(posts))
+	}
+}
+
+// Three back ends post on the same ticks, at any door. Calls are delayed and held at random, and the primary sender comes and goes.
+func TestEveryConfirmedMessageComesOnceAndInOrderUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range testkit.Seeds(uint64(24)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			virtual.Test(t, func(t *testing.T) { postUnderFaults(t, rand.New(rand.NewPCG(seed, 0))) })
+		})
+	}
+}
+
+func postUnderFaults(t *testing.T, random *rand.Rand) {
+	const tick = 400 * time.Millisecond
+	c, doors, paths := newMessageFleet(t)
+	upTo := func(d time.Duration) time.Duration { return time.Duration(random.Int64N(int64(d))) }
+	primary, _ := c.sendGame(0, 2), c.sendGame(1, 1)
+	changeSenders := func() {
+		if primary == nil {
+			primary = c.sendGame(0, 2)
+		} else {
+			primary.Close()
+			primary = nil
+		}
+	}
+	stop, calmAt := c.readMessages(doors[0]), time.Now().Add(30*time.Second)
+	var posts []post
+	var backEnds sync.WaitGroup
+	for backEnd := range 3 {
+		backEnds.Go(func() {
+			for i := 0; time.Now().Before(calmAt); i++ {
+				p := c.timePost(doors[random.IntN(2)], fmt.Sprint(backEnd, "-", i))
+				posts = append(posts, p)
+				time.Sleep(time.Until(time.Now().Truncate(tick).Add(tick)))
+			}
+		})
+	}
+	names := []string{"a>one", "a>two", "b>one", "b>two", "one>two", "two>one"}
+	for _, name := range names {
+		paths[name].delay = func() time.Duration { return upTo(5 * time.Millisecond) }
+	}
+	for time.Now().Before(calmAt) {
+		name, hold := names[random.IntN(len(names))], upTo(6*time.Second)
+		t.Logf("%s: %s is shut for %v", time.Now().Format("04:05.000"), name, hold)
+		paths[name].shut(hold)
+		if time.Sleep(upTo(hold)); random.IntN(3) == 0 {
+			t.Logf("%s: the primary comes or goes", time.Now().Format("04:05.000"))
+			changeSenders()
+		}
+		time.Sleep(time.Until(paths[name].shutUntil))
+	}
+	backEnds.Wait()
+	time.Sleep(7 * time.Second)
+	changeSenders()
+	time.Sleep(8 * time.Second)
+	got := stop()
+	c.checkPosts(posts, got, 40)
+	c.wantMessages(c.joinGame(doors[1]), got[len(got)-1])
+}
+
+func TestAStandbyThatMissedAMessageCatchesUp(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, doors, paths := newMessageFleet(t)
+		primary, _ := c.sendGame(0, 2), c.sendGame(1, 1)
+		c.expect(c.postMessage(doors[0], token.Publish, "0:0"), 204, "")
+		paths["b>two"].shut(10 * time.Second)
+		paths["one>two"].shut(10 * time.Second)
+		time.Sleep(7500 * time.Millisecond) // until their connections have been given up
+		c.expect(c.postMessage(doors[1], token.Publish, "1:0"), 204, "")
+		time.Sleep(6 * time.Second)
+		primary.Close()
+		time.Sleep(4 * time.Second)
+		c.wantMessages(c.joinGame(doors[0]), "1:0")
+	})
+}
+
+func TestAnOldMessageOutlivesItsOriginButNotItsStream(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, doors, _ := newMessageFleet(t)
+		c.add("three", "origin")
+		sender := c.sendGame(0, 1)
+		c.expect(c.postMessage(doors[0], token.Publish, "1:0"), 204, "")
+		time.Sleep(70 * time.Second)
+		c.nodes[0].Close()
+		sender.Close()
+		sender = c.sendGame(1, 1)
+		c.wantMessages(c.joinGame(doors[0]), "1:0")
+		sender.Close()
+		time.Sleep(62 * time.Second)
+		c.sendGame(1, 1)
+		c.wantMessages(c.joinGame(doors[0]))
+	})
+}
+
+// Whichever of a post's calls is held up, it must not take effect after a newer post.
+func TestAPostThatWasHeldUpIsNotTakenLater(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, doors, paths := newMessageFleet(t)
+		c.sendGame(0, 1)
+		stop := c.readMessages(doors[0])
+		posts := []post{c.timePost(doors[0], "first")}
+		paths["a>one"].delay = func() time.Duration { return 20 * time.Millisecond }
+		for i := range 6 {
+			time.AfterFunc(time.Duration(i)*15*time.Millisecond, func() { paths["a>one"].shut(4 * time.Second) })
+			posts = append(posts, c.timePost(doors[0], fmt.Sprint("old", i)))
+			time.Sleep(time.Millisecond)
+			posts = append(posts, c.timePost(doors[1], fmt.Sprint("new", i)))
+			time.Sleep(5 * time.Second)
+		}
+		c.checkPosts(posts, stop(), 7)
+	})
+}
+
+func TestAPostThatWaitedAtAPausedDoorIsRefused(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		door := c.add("all", "origin,edge")
+		c.sendGame(0, 1)
+		listener := testkit.Must(c.host.Listen(netip.MustParseAddrPort(anyPort)))
+		server := door.newServer(door.door)
+		guarded := intake.Guard(server, wokenListener{listener}, intake.Pace{})
+		door.run(func() error { return server.Serve(guarded) }, func(context.Context) { server.Close() })
+		address := "http://" + listener.Addr().String() + "/messages/cup/game"
+		c.expect(c.postMessage(door, token.Publish, "1:0"), 204, "")
+		c.expect(c.do(http.MethodPost, address, "0:0", "Authorization", "Bearer "+c.token(token.Publish, "cup")), 503, signal.Unavailable)
+		c.wantMessages(c.joinGame(door), "1:0")
+	})
+}
+
+// wokenListener yields connections whose requests have waited for as long as the shipped balancer does.
+type (
+	wokenListener struct{ net.Listener }
+	wokenConn     struct{ net.Conn }
+)
+
+func (l wokenListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return wokenConn{conn}, err
+}
+
+func (wokenConn) QueuedFor() time.Duration { return 3 * time.Second }
+
+func TestASlowStreamCarriesEveryMessageThatItConfirms(t *testing.T) {
+	t.Parallel()
+	for _, frameRate := range []float64{1, 0.15} {
+		t.Run(fmt.Sprint(frameRate), func(t *testing.T) {
+			virtual.Test(t, func(t *testing.T) {
+				c := newCluster(t)
+				door := c.add("all", "origin,edge")
+				c.sendGame(0, 1, func(config *senders.Config) { config.FrameRate, config.Audio = frameRate, 32*link.Kbit })
+				stop := c.readMessages(door)
+				time.Sleep(8 * time.Second)
+				var posts []post
+				for i := range 700 {
+					posts = append(posts, c.timePost(door, fmt.Sprint(i)))
+					time.Sleep(20 * time.Millisecond)
+				}
+				time.Sleep(10 * time.Second)
+				c.checkPosts(posts, stop(), 100)
+			})
+		})
+	}
+}
+
+func TestARefusedMessageIsKeptNowhere(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, doors, _ := newMessageFleet(t)
+		audio := c.sendGame(0, 1, func(config *senders.Config) { config.Layers, config.Audio = nil, 32*link.Kbit })
+		c.expect(c.postMessage(doors[0], token.Publish, "9:9"), 422, signal.UnsupportedCodec)
+		audio.Close()
+		c.sendGame(1, 1)
+		c.wantMessages(c.joinGame(doors[0]))
+	})
+}
