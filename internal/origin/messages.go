@@ -44,8 +44,12 @@ func (l *messageLog) load() timed.Log {
 	return *l.recent.Load()
 }
 
-func (l *messageLog) add(message timed.Message, at mono.Time) {
-	l.recent.Store(new(l.load().With(timed.Entry{Message: message, At: at})))
+func (l *messageLog) add(entry timed.Entry) { l.recent.Store(new(l.load().With(entry))) }
+
+func (l *messageLog) merge(now mono.Time, messages []timed.Aged, onAir bool) {
+	for _, aged := range messages {
+		l.add(timed.Entry{Message: aged.Message, At: now.Add(-aged.Age), Overtaken: onAir && aged.Message.Serial < l.load().Latest().Serial})
+	}
 }
 
 func (l *messageLog) leave(now mono.Time) { l.senders, l.idleSince = l.senders-1, now }
@@ -80,7 +84,7 @@ func (logs messageLogs) open(now mono.Time, stream media.StreamID) *messageLog {
 func (logs messageLogs) join(now mono.Time, s *sender, latest timed.Message) {
 	s.messages = logs.open(now, s.stream)
 	s.messages.senders++
-	s.messages.add(latest, 0)
+	s.messages.add(timed.Entry{Message: latest})
 	s.messageWriter = timed.NewWriter(s.messages.load().Latest())
 	s.messagesCarried.Store(s.messageWriter.Carried())
 }
@@ -110,7 +114,8 @@ func (o *Origin) MessageState(stream media.StreamID) timed.State {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := mono.Now()
-	return timed.State{Message: o.messages.find(now, stream).load().Latest(), OnAir: o.senderOnAir(stream) != nil, Clock: now}
+	log := o.messages.find(now, stream).load()
+	return timed.State{Message: log.Latest(), Recent: log.Export(now, 0), OnAir: o.senderOnAir(stream) != nil, Clock: now}
 }
 
 // OrderMessage puts a message after all that the stream has had, for the next frame of the sender on air. It returns a copy
@@ -131,8 +136,9 @@ func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 	case !s.messages.posts.Allow():
 		return timed.Copy{}, signal.Refuse(signal.RateLimited, "a stream takes %d messages a second", messagesPerSecond)
 	}
+	s.messages.merge(now, post.Earlier, true)
 	post.Message.Serial = max(post.Message.Serial, s.messages.load().Latest().Serial+1)
-	s.messages.add(post.Message, now)
+	s.messages.add(timed.Entry{Message: post.Message, At: now})
 	return timed.Copy{Stream: post.Stream, Sending: true, Messages: s.messages.load().Export(now, min(post.Copied, post.Message.Serial-1))}, nil
 }
 
@@ -148,10 +154,16 @@ func (o *Origin) MergeMessages(theirs timed.Copy) (latest uint64) {
 	if theirs.Sending || len(theirs.Messages) > 0 { // two idle origins must not keep each other's log alive
 		log.idleSince = max(log.idleSince, now.Add(-theirs.Idle))
 	}
-	for _, aged := range theirs.Messages {
-		log.add(aged.Message, now.Add(-aged.Age))
-	}
+	log.merge(now, theirs.Messages, len(theirs.Messages) > 0 && o.senderOnAir(theirs.Stream) != nil)
 	return log.load().Latest().Serial
+}
+
+// MessageOvertaken reports whether a message that another origin took has come too late for the frames of the sender on air here.
+func (o *Origin) MessageOvertaken(stream media.StreamID, message timed.Message) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	from := o.messages.find(mono.Now(), stream).load().After(message.Serial - 1)
+	return len(from) > 0 && (from[0].Overtaken || from[0].Message != message)
 }
 
 // SharedMessages drops the logs that have expired, and returns an empty copy for each stream whose messages other origins should have.

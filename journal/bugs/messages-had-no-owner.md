@@ -12,6 +12,10 @@ Found by: a model tester of the gateway and timed data
 
 **Fix.** The origin on air takes, refuses and numbers each message under one lock (`Origin.OrderMessage`). The door copies only what was taken to the others, and waits for those that answer before it says 204.
 
+That alone failed one seed of 24: an origin that had just gone on air took a post before the copy of the last owner's had come. So the door brings the owner what the others have, and says 503 if its own copy was overtaken.
+
 **Cost.** One more round trip for each post, if there are several origins. A door of f187c207 still gives a refused message to the origins that are not on air.
+
+**What remains.** A message that is posted at the moment of a takeover, at a door that is cut from the new origin, can still be overtaken there by another door's post. That needs the two posts to overlap, or the second door to be cut from the old origin. It has not been seen.
 
 **Tests.** `TestEveryConfirmedMessageComesOnceAndInOrderUnderRandomFaults` and `TestARefusedMessageIsKeptNowhere` in `internal/node`.

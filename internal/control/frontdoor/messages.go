@@ -1,6 +1,7 @@
 package frontdoor
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -39,6 +40,7 @@ type MessageKeeper interface {
 	MessageState(media.StreamID) timed.State
 	OrderMessage(timed.Post) (timed.Copy, error)
 	MergeMessages(timed.Copy) (latest uint64)
+	MessageOvertaken(media.StreamID, timed.Message) bool
 }
 
 func serveMessages(calls *rpc.Endpoint, origin MessageKeeper) {
@@ -49,7 +51,9 @@ func serveMessages(calls *rpc.Endpoint, origin MessageKeeper) {
 	postMessageCall.Handle(calls, func(_ context.Context, r messageRequest) (onAir bool, _ error) {
 		switch {
 		case r.Copy != nil:
-			origin.MergeMessages(*r.Copy)
+			if origin.MergeMessages(*r.Copy); origin.MessageOvertaken(r.Stream, r.Message) {
+				return false, signal.Refuse(signal.Unavailable, "another sender took over %s during the post", r.Stream.Stream)
+			}
 		case origin.MessageState(r.Stream).OnAir:
 			_, err := origin.OrderMessage(timed.Post{Stream: r.Stream, Message: r.Message, By: mono.Never})
 			return err == nil, err
@@ -87,7 +91,9 @@ func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	post.spread(context.WithoutCancel(r.Context()), taken)
+	if err := post.spread(context.WithoutCancel(r.Context()), taken); err != nil {
+		return err
+	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
@@ -144,13 +150,22 @@ func (p *posting) order(ctx context.Context, message timed.Message) (timed.Copy,
 	} else if owner == "" {
 		return timed.Copy{}, p.unavailable()
 	}
-	post := timed.Post{Stream: p.stream, Message: message, By: p.states[owner].deadline, Copied: copied}
+	post := timed.Post{Stream: p.stream, Message: message, By: p.states[owner].deadline, Earlier: p.lackedBy(owner), Copied: copied}
 	answer := <-askOrigins(ctx, p.door, []string{owner}, time.Until(p.deadline), orderMessageCall, post)
 	if answer.err != nil && !signal.IsRefusal(answer.err) {
 		return timed.Copy{}, p.unavailable()
 	}
 	p.takenBy(owner)
 	return answer.reply, answer.err
+}
+
+// lackedBy returns the messages that other origins have after the latest of this one, in order.
+func (p *posting) lackedBy(origin string) (messages []timed.Aged) {
+	for _, state := range p.states {
+		messages = append(messages, state.Recent...)
+	}
+	slices.SortFunc(messages, func(a, b timed.Aged) int { return cmp.Compare(a.Message.Serial, b.Message.Serial) })
+	return slices.DeleteFunc(messages, func(a timed.Aged) bool { return a.Message.Serial <= p.states[origin].Serial })
 }
 
 // offerToPreviousRelease posts to the origins that may be of that release, which do not say beforehand whether they are on air.
@@ -174,18 +189,23 @@ func (p *posting) takenBy(origins ...string) {
 }
 
 // spread copies what the owner has taken to the other origins, and waits for those that answered the survey.
-func (p *posting) spread(ctx context.Context, taken timed.Copy) {
+// It fails if one of them has gone on air meanwhile, and has taken a later message.
+func (p *posting) spread(ctx context.Context, taken timed.Copy) error {
 	request := messageRequest{p.stream, taken.Messages[len(taken.Messages)-1].Message, &taken}
 	answers := askOrigins(ctx, p.door, p.origins, postLife, postMessageCall, request)
 	awaited := func(origin string) bool { _, answered := p.states[origin]; return answered }
 	for late := time.After(time.Until(p.deadline)); slices.ContainsFunc(p.origins, awaited); {
 		select {
 		case answer := <-answers:
+			if signal.IsRefusal(answer.err) && signal.AsRefusal(answer.err).Reason == signal.Unavailable {
+				return answer.err
+			}
 			p.takenBy(answer.origin)
 		case <-late:
-			return
+			return nil
 		}
 	}
+	return nil
 }
 
 func (p *posting) unavailable() error {

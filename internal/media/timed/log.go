@@ -26,6 +26,8 @@ type Log []Entry
 type Entry struct {
 	Message
 	At mono.Time
+	// Overtaken marks a copy that reached the origin on air after a later message, so that viewers may never get it.
+	Overtaken bool
 }
 
 // Latest returns the last message, or the zero one.
@@ -93,6 +95,7 @@ func CopyOf(stream media.StreamID, message Message) Copy {
 // State is what an origin tells a door that has a message to post.
 type State struct {
 	Message // the latest
+	Recent  []Aged
 	OnAir   bool
 	Clock   mono.Time // the origin's
 }
@@ -105,5 +108,6 @@ type Post struct {
 	Stream  media.StreamID
 	Message Message   // with the least serial number that it may have
 	By      mono.Time // by the origin's clock; it is refused after that
+	Earlier []Aged    // what the other origins have, and this one may lack because it has only just gone on air
 	Copied  uint64    // the other origins have the messages up to this one
 }
