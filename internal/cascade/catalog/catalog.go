@@ -17,7 +17,7 @@ import (
 const (
 	// MaxStreams is the most live streams in a fleet.
 	MaxStreams = 4096
-	// MaxRecords is the most streams that a node remembers. The longest idle is forgotten first.
+	// MaxRecords is the most streams that a node remembers, unless more are in use. The longest idle is forgotten first.
 	MaxRecords = 2 * MaxStreams
 	// repeatFor is how long a changed record goes up in every report, in case some are lost.
 	repeatFor = time.Second
@@ -25,6 +25,8 @@ const (
 	recordsPerRound = 8
 	// claimLife is how long word of a waiting sender counts. It outlasts a few lost beats.
 	claimLife = 500 * time.Millisecond
+	// useLife is how long a record is kept in any case after it was last used. It outlasts every ask, claim and bid.
+	useLife = 5 * time.Second
 )
 
 // Record is what a node knows of a stream.
@@ -41,6 +43,7 @@ type Record struct {
 	ClaimedAt mono.Time // when the node last heard of a sender that is waiting to go on air
 
 	changedAt mono.Time // when the parents last had to be told
+	usedAt    mono.Time // when a part of the node last needed it
 	slot      int       // its row in every Table
 	pins      int
 }
@@ -106,6 +109,10 @@ type Catalog struct {
 	// NewsForChildren is set when a beat must go out at once, and NewsForOrigins when a report must. Whoever sends those clears them.
 	NewsForChildren, NewsForOrigins bool
 
+	// Limit takes the place of MaxRecords. Only tests set it.
+	Limit int
+
+	now      mono.Time
 	records  []*Record // a slice, so that a simulated run repeats exactly
 	byStream map[media.StreamID]*Record
 	turn     int
@@ -117,33 +124,50 @@ func (c *Catalog) Records() []*Record { return c.records }
 // Find returns the stream's record, or nil.
 func (c *Catalog) Find(stream media.StreamID) *Record { return c.byStream[stream] }
 
-// Of returns the stream's record, which may be new.
+// Tick tells the catalog the time, by which it dates the use of records.
+func (c *Catalog) Tick(now mono.Time) { c.now = now }
+
+// Of returns the record of a stream that is in use, which may be new.
 func (c *Catalog) Of(stream media.StreamID) *Record {
+	r := c.admit(stream, mono.Never)
+	r.usedAt = c.now
+	return r
+}
+
+// Hear merges what a child remembers of a stream. That is no use of it, so it displaces only a record that has been idle for longer.
+func (c *Catalog) Hear(now, sentAt mono.Time, heard *wire.Heard) {
+	if r := c.admit(heard.Stream, sentAt.Add(-heard.Age)); r != nil {
+		r.Hear(now, sentAt, heard)
+	}
+}
+
+// admit returns the record of a stream that has been idle since a time, which is mono.Never for one in use.
+// A full catalog forgets the idlest for it, or returns nil if this one is the idlest. It grows only for one in use.
+func (c *Catalog) admit(stream media.StreamID, idleSince mono.Time) *Record {
 	if r := c.byStream[stream]; r != nil {
 		return r
 	}
 	r := &Record{Stream: stream, slot: len(c.records)}
-	switch len(c.records) {
-	case 0:
+	if len(c.records) == 0 {
 		c.byStream = map[media.StreamID]*Record{}
-	case MaxRecords:
-		r.slot = c.forgetOne()
+	} else if len(c.records) >= cmp.Or(c.Limit, MaxRecords) {
+		idlest := slices.MinFunc(c.records, func(a, b *Record) int { return cmp.Compare(c.idleSince(a), c.idleSince(b)) })
+		if c.idleSince(idlest) < idleSince {
+			c.records, r.slot = slices.DeleteFunc(c.records, func(r *Record) bool { return r == idlest }), idlest.slot
+			delete(c.byStream, idlest.Stream)
+		} else if idleSince != mono.Never {
+			return nil
+		}
 	}
 	c.records, c.byStream[stream] = append(c.records, r), r
 	return r
 }
 
-func (c *Catalog) forgetOne() (slot int) {
-	usedAt := func(r *Record) mono.Time {
-		if r.pins > 0 {
-			return mono.Never
-		}
-		return r.PositionAt
+func (c *Catalog) idleSince(r *Record) mono.Time {
+	if r.pins > 0 || r.usedAt != 0 && c.now.Sub(r.usedAt) < useLife {
+		return mono.Never
 	}
-	idlest := slices.MinFunc(c.records, func(a, b *Record) int { return cmp.Compare(usedAt(a), usedAt(b)) })
-	c.records = slices.DeleteFunc(c.records, func(r *Record) bool { return r == idlest })
-	delete(c.byStream, idlest.Stream)
-	return idlest.slot
+	return max(r.PositionAt, r.usedAt)
 }
 
 // Heard lists the records for a report: those that have lately changed, and those whose turn it is.

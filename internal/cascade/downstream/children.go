@@ -192,7 +192,7 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 	}
 	sentAt := now.Add(-c.rtt / 2)
 	for i := range report.Heard {
-		d.feeds.Catalog.Of(report.Heard[i].Stream).Hear(now, sentAt, &report.Heard[i])
+		d.feeds.Catalog.Hear(now, sentAt, &report.Heard[i])
 	}
 	d.owner.TakeReport(now, sentAt, topology.Peer{Name: c.name, Zone: c.zone, Tier: c.tier}, report)
 	for _, request := range report.KeyframeRequests {

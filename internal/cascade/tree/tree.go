@@ -39,6 +39,7 @@ type Config struct {
 	AlwaysSelective bool
 	StreamsPerTrunk int
 	MaxStreams      int
+	MaxRecords      int
 
 	Sink     feed.Sink // an edge's
 	Packager bool      // the leaf feeds a packager that records every stream
@@ -119,6 +120,7 @@ type core struct {
 
 func newCore(config Config, sink feed.Sink) core {
 	feeds := feed.NewSet(sink, config.Log)
+	feeds.Catalog.Limit = config.MaxRecords
 	feeds.SetDemand(0, config.AlwaysSelective, wire.AllChunks)
 	return core{
 		selectivity: selectivity{always: config.AlwaysSelective}, audiences: newAudiences(),
@@ -141,6 +143,7 @@ func (c *core) NoteStep(now mono.Time, took time.Duration) {
 // tick is clock.tick, and notes by how much a beat is late.
 func (c *core) tick(now mono.Time) (pause time.Duration, beat, round bool) {
 	c.NoteStep(now, now.Sub(c.clock.beatAt))
+	c.feeds.Catalog.Tick(now)
 	return c.clock.tick(now)
 }
 

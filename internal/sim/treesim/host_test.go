@@ -85,7 +85,7 @@ func (h *host) start() {
 		w.log(h.Name).Info("drawn", "election", timing)
 	}
 	node := tree.New(tree.Config{
-		Election: timing, AlwaysSelective: w.selective, MaxStreams: w.maxStreams, StreamsPerTrunk: w.streamsPerTrunk,
+		Election: timing, AlwaysSelective: w.selective, MaxStreams: w.maxStreams, MaxRecords: w.maxRecords, StreamsPerTrunk: w.streamsPerTrunk,
 		Self: h.Peer, Network: h, Sink: h.sink,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Log: w.log(h.Name),
 	})

@@ -56,6 +56,7 @@ type world struct {
 
 	selective       bool      // nodes take only what they want, however few the streams
 	maxStreams      int       // the fleet's limit, if it is lowered
+	maxRecords      int       // likewise
 	streamsPerTrunk int       // likewise
 	unwatched       bool      // edges want only what their viewers watch. Otherwise each wants every sender's stream
 	randomElections bool      // each node draws its own, so only P1 to P3 are judged
