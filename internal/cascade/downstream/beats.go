@@ -22,6 +22,9 @@ const trialTime = 2 * time.Second
 // takeDemand notes what a child subscribes to. A relay then wants it too.
 func (d *Children) takeDemand(now mono.Time, c *child, demand wire.Demand) {
 	c.scope = demand.Scope
+	for _, resume := range demand.Resumes {
+		d.feeds.TakeResume(now, resume)
+	}
 	for _, stream := range demand.Wants {
 		r := d.feeds.Catalog.Of(stream)
 		c.beatDue = c.beatDue || !d.takes(c, r, wire.AllOffers)

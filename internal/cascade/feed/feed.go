@@ -140,6 +140,8 @@ type Set struct {
 
 	Catalog   *catalog.Catalog
 	Directory directory.Directory
+	// Patient is set on a node that has no viewers to keep near live. It skips nothing that its parent still has.
+	Patient bool
 
 	log     *slog.Logger
 	sink    Sink    // nil except on an edge
@@ -148,6 +150,7 @@ type Set struct {
 	streams catalog.Table[stream]
 
 	demand   demand
+	resumes  resumes
 	unpushed []*Feed // those with chunks for the children
 	blocked  []*Feed // those that may have a hole
 
@@ -164,7 +167,7 @@ type stream struct {
 
 // NewSet returns an empty set. With a sink it makes frames, and without one it keeps chunks for children.
 func NewSet(sink Sink, log *slog.Logger) *Set {
-	return &Set{Catalog: new(catalog.Catalog), log: log, sink: sink, byID: map[wire.PublicationID]*Feed{}}
+	return &Set{Catalog: new(catalog.Catalog), log: log, sink: sink, resumes: resumes{}, byID: map[wire.PublicationID]*Feed{}}
 }
 
 // All returns the feeds, oldest first. The caller must not change the slice.
@@ -274,6 +277,7 @@ func (s *Set) Finish(now mono.Time, f *Feed) {
 // Retire trims the logs, and drops the publications that have ended, have lost their origin or are no longer wanted.
 func (s *Set) Retire(now mono.Time) {
 	s.expireWants(now)
+	s.resumes.expire(now)
 	for _, f := range slices.Backward(s.feeds) {
 		f.log.trim(now)
 		s.list(now, f)

@@ -94,12 +94,16 @@ func (s *Set) TakeOffer(now, sentAt mono.Time, offer *wire.Offer) (began *Feed) 
 
 // adopt begins to carry an offered publication, from its latest groups, or else to follow it with a bare feed.
 func (s *Set) adopt(now, sentAt mono.Time, r *catalog.Record, span catalog.Span, offer *wire.Offer, takesChunks bool) *Feed {
-	f := s.carry(now, r, span, offer.Seed)
+	first := offer.Seed
+	if takesChunks {
+		first = s.resumes.take(offer)
+	}
+	f := s.carry(now, r, span, first)
 	f.Source, f.follows, f.lead = splice.SourceOf(sentAt, offer.Source), offer.Follows, offer.Lead
 	if f.bare = !takesChunks; f.bare {
 		return f
 	}
-	f.intake = intake{window: repair.NewWindow[*wire.Chunk](offer.Seed, windowSpan), restartedAt: now, seedTo: offer.Position}
+	f.intake = intake{window: repair.NewWindow[*wire.Chunk](first, windowSpan), restartedAt: now, seedTo: offer.Position}
 	if s.sink != nil {
 		f.frames.floor, f.frames.described = s.streams.Of(r).shown.Fit(now, sentAt, offer)
 		s.sink.Begin(r.Stream)
@@ -130,7 +134,7 @@ type Holding struct{ Oldest, Seed, End repair.Seq }
 // If that is gone or stale, it skips to the parent's latest groups, and reports so.
 func (s *Set) Follow(now mono.Time, f *Feed, held Holding) (skipped bool) {
 	in := &f.intake
-	stale := now.Sub(max(in.caughtUpAt, in.restartedAt)) > StaleAfter
+	stale := !s.Patient && now.Sub(max(in.caughtUpAt, in.restartedAt)) > StaleAfter
 	if skipped = f.next < held.Oldest || stale && f.next < held.Seed; skipped {
 		in.restartedAt = now
 		in.window.SkipTo(held.Seed)

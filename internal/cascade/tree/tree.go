@@ -120,7 +120,7 @@ type core struct {
 
 func newCore(config Config, sink feed.Sink) core {
 	feeds := feed.NewSet(sink, config.Log)
-	feeds.Catalog.Limit = config.MaxRecords
+	feeds.Catalog.Limit, feeds.Patient = config.MaxRecords, config.Seatless
 	feeds.SetDemand(0, config.AlwaysSelective, wire.AllChunks)
 	return core{
 		selectivity: selectivity{always: config.AlwaysSelective}, audiences: newAudiences(),

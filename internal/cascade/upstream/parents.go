@@ -193,6 +193,8 @@ func (u *Parents) takeChunk(now mono.Time, l *Link, chunk *wire.Chunk) {
 	if l.received++; u.storeChunk(now, l, chunk) {
 		l.pace.answered++
 		l.window.answer(l.queue)
+	} else {
+		u.repairs.live.count(now)
 	}
 }
 
@@ -243,9 +245,11 @@ func (u *Parents) SendReports(now mono.Time, round bool) {
 func (u *Parents) report(now mono.Time, p *Parent, brief bool) {
 	l, self := p.Link, u.self
 	if l.answeredAt == 0 {
+		demand := u.feeds.Demand()
+		demand.Resumes = u.resumes(now, p)
 		u.port.Write(l.id, &wire.Hello{
 			Name: self.Name, Zone: self.Zone, Tier: uint8(self.Tier), Clock: now, Unfed: !u.owner.Ready(now),
-			Twin: p.Name == self.Name && p.ID() != self.ID(), Parent: p.Name, ParentTier: uint8(p.Tier), Demand: u.feeds.Demand(),
+			Twin: p.Name == self.Name && p.ID() != self.ID(), Parent: p.Name, ParentTier: uint8(p.Tier), Demand: demand,
 		})
 		return
 	}
@@ -260,6 +264,7 @@ func (u *Parents) report(now mono.Time, p *Parent, brief bool) {
 	default:
 		report.Demand, l.reportedAt = u.feeds.Demand(), now
 	}
+	report.Resumes = u.resumes(now, p)
 	report.Selective, report.Directory, report.Late = u.feeds.Selective(), l.directory.Version(), u.port.Lateness.InRoundTrip()
 	l.saidActive, l.saidDirectory = report.Active, report.Directory
 	l.reports.Sent(now, max(len(u.feeds.All()), len(report.Wants)))
@@ -271,6 +276,23 @@ func (u *Parents) report(now mono.Time, p *Parent, brief bool) {
 		}
 	}
 	u.port.Write(l.id, &report)
+}
+
+// resumes tells a relay where this node's children have got to in the publications that it may have to fetch. A new one is told of the node's own too.
+func (u *Parents) resumes(now mono.Time, p *Parent) []wire.Resume {
+	if !p.isRelay() {
+		return nil
+	}
+	list := u.feeds.Resumes()
+	if now.Sub(p.Link.connectedAt) > feed.StaleAfter {
+		return list
+	}
+	for _, f := range u.feeds.All() {
+		if f.Live() && !f.Bare() && p.Link.holding(f) == nil {
+			list = append(list, wire.Resume{Publication: f.ID, Next: f.Next()})
+		}
+	}
+	return list
 }
 
 // Close says goodbye to every parent.

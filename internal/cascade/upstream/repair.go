@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -20,12 +21,34 @@ const (
 	farCopies = 2
 	// With very many streams, dozens of feeds share a request's allowance, and a relay's long steps leave fewer turns. A node then asks for crowdedFactor times as much.
 	crowdedFactor = 4
+	// catchUpSpeed lets a busy node fetch what it missed in half the time for which it missed it, however much it carries.
+	catchUpSpeed = 2
 )
 
 // repairs is the state of a node's requests for chunks.
 type repairs struct {
 	dueAt mono.Time
 	holes []repair.Seq // reused
+	live  liveRate
+}
+
+// liveRate counts the chunks that parents have pushed in each of the last seconds in which any came. An outage does not lower it.
+type liveRate struct {
+	chunks [3]int // the latest first
+	since  mono.Time
+}
+
+func (r *liveRate) count(now mono.Time) {
+	if now.Sub(r.since) >= time.Second {
+		r.chunks, r.since = [3]int{0, r.chunks[0], r.chunks[1]}, now
+	}
+	r.chunks[0]++
+}
+
+// factor returns by how much to multiply the pace of requests, so that it is at least catchUpSpeed times that rate.
+func (r *liveRate) factor() int {
+	const usualPace = int(hop.RequestBurst * time.Second / requestInterval)
+	return 1 + catchUpSpeed*slices.Max(r.chunks[:])/usualPace
 }
 
 // RequestMissing asks for missing chunks at a steady pace, shared evenly between the feeds that lack some. It returns when to call it again.
@@ -42,9 +65,12 @@ func (u *Parents) RequestMissing(now mono.Time) (next mono.Time) {
 	if now < u.repairs.dueAt {
 		return u.repairs.dueAt
 	}
-	factor := 1
+	factor := u.repairs.live.factor()
 	if u.feeds.Directory.Len() >= hop.VeryManyStreams {
-		factor, blocked = crowdedFactor, min(blocked, crowdedFactor) // most of them have asked for all that they lack
+		factor = max(factor, crowdedFactor)
+	}
+	if factor > 1 {
+		blocked = min(blocked, factor) // most of them have asked for all that they lack
 	}
 	for _, f := range u.feeds.WithHoles() {
 		if l := u.supplier(now, f); l != nil {

@@ -37,15 +37,9 @@ func (h *Hello) code(c *framing.Coder) {
 	h.Demand.code(c)
 }
 
-func (h *Hello) write(w *framing.Writer) { framing.WriteItems(w, tagWant, h.Wants, codeStream) }
+func (h *Hello) write(w *framing.Writer) { h.writeItems(w) }
 
-func (h *Hello) read(c *framing.Coder, tag byte) {
-	if tag != tagWant {
-		c.SkipItem()
-		return
-	}
-	framing.ReadItem(c, &h.Wants, codeStream)
-}
+func (h *Hello) read(c *framing.Coder, tag byte) { h.readItem(c, tag) }
 
 // Goodbye closes a link.
 type Goodbye struct {
@@ -173,7 +167,7 @@ func (r *Report) write(w *framing.Writer) {
 		framing.WriteItems(w, tagLate, []time.Duration{r.Late}, codeAge)
 	}
 	framing.WriteItems(w, tagKeyframeRequest, r.KeyframeRequests, (*KeyframeRequest).code)
-	framing.WriteItems(w, tagWant, r.Wants, codeStream)
+	r.writeItems(w)
 	framing.WriteItems(w, tagAudience, r.Audiences, codeAudience)
 	framing.WriteItems(w, tagOnAir, r.OnAir, (*OnAir).code)
 	framing.WriteItems(w, tagServed, r.Served, (*Served).code)
@@ -187,8 +181,8 @@ func (r *Report) read(c *framing.Coder, tag byte) {
 		c.Group(func(c *framing.Coder) { codeAge(&r.Late, c) })
 	case tagKeyframeRequest:
 		framing.ReadItem(c, &r.KeyframeRequests, (*KeyframeRequest).code)
-	case tagWant:
-		framing.ReadItem(c, &r.Wants, codeStream)
+	case tagWant, tagResume:
+		r.readItem(c, tag)
 	case tagAudience:
 		framing.ReadItem(c, &r.Audiences, codeAudience)
 	case tagOnAir:

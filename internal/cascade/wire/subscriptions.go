@@ -4,6 +4,7 @@ import (
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/framing"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/repair"
 )
 
 // Scope says what a child wants of the streams that its reports do not name, in a fleet that is Selective.
@@ -18,8 +19,36 @@ const (
 
 // Demand is what a child subscribes to.
 type Demand struct {
-	Scope Scope
-	Wants []media.StreamID // these travel as items
+	Scope   Scope
+	Wants   []media.StreamID // these and the next travel as items
+	Resumes []Resume
+}
+
+// Resume says from which chunk a child would need a publication that its parent does not carry yet.
+type Resume struct {
+	Publication PublicationID
+	Next        repair.Seq
+}
+
+func (r *Resume) code(c *framing.Coder) {
+	framing.Number(c, &r.Publication)
+	framing.Number(c, &r.Next)
+}
+
+func (d *Demand) writeItems(w *framing.Writer) {
+	framing.WriteItems(w, tagResume, d.Resumes, (*Resume).code)
+	framing.WriteItems(w, tagWant, d.Wants, codeStream)
+}
+
+func (d *Demand) readItem(c *framing.Coder, tag byte) {
+	switch tag {
+	case tagResume:
+		framing.ReadItem(c, &d.Resumes, (*Resume).code)
+	case tagWant:
+		framing.ReadItem(c, &d.Wants, codeStream)
+	default:
+		c.SkipItem()
+	}
 }
 
 func (d *Demand) code(c *framing.Coder) {

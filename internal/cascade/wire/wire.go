@@ -48,6 +48,7 @@ const (
 	tagAudience
 	tagSymbol
 	tagLate
+	tagResume
 )
 
 var (
