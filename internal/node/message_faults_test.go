@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/intake"
 	"spillway.example/spillway/internal/control/signal"
@@ -318,7 +319,14 @@ func TestARefusedMessageIsKeptNowhere(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c, doors, _ := newMessageFleet(t)
-		audio := c.sendGame(0, 1, func(config *senders.Config) { config.Layers, config.Audio = nil, 32*link.Kbit })
+		options := client.PublishOptions{Token: c.token(token.Publish, "cup"), Codec: "VP8", Audio: true}
+		audio := testkit.Must(client.Publish(c.Context(), doors[0].self.URL+"/whip/cup/game?origin=one", options))
+		for range 250 {
+			if err := audio.WriteAudio(time.Now(), []byte{0xf8, 0xff, 0xfe}); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
 		c.expect(c.postMessage(doors[0], token.Publish, "9:9"), 422, signal.UnsupportedCodec)
 		audio.Close()
 		c.sendGame(1, 1)

@@ -16,4 +16,4 @@ Found by: a model tester of the runbook's drills
 
 **What remains.** A door may stop after the origin has taken a post and before it answers. The repeated post then comes twice in a row, as the manual says. Posts have no identity by which a repeat could be told from a new one with the same text.
 
-**Tests.** `TestAPostThatWaitedAtAPausedDoorIsRefused` and `TestAPostThatWasHeldUpIsNotTakenLater` in `internal/node`.
+**Tests.** `TestAPostThatWaitedAtAPausedDoorIsRefused` and `TestAPostThatWasHeldUpIsNotTakenLater` in `internal/node`. The second passes at f187c207 too, and guards the new numbering at the origin.

@@ -17,5 +17,6 @@ That alone failed one seed of 24: an origin that had just gone on air took a pos
 **Cost.** One more round trip for each post, if there are several origins. A door of f187c207 still gives a refused message to the origins that are not on air.
 
 **What remains.** A message that is posted at the moment of a takeover, at a door that is cut from the new origin, can still be overtaken there by another door's post. That needs the two posts to overlap, or the second door to be cut from the old origin. It has not been seen.
+One of 200 seeds of the random test (73) loses a confirmed message. A returning primary is closed within 0.1 s of its keyframe, and the viewer seems to miss the frames that carried it. One other loss, shortly before a primary was closed, was not traced.
 
 **Tests.** `TestEveryConfirmedMessageComesOnceAndInOrderUnderRandomFaults` and `TestARefusedMessageIsKeptNowhere` in `internal/node`.

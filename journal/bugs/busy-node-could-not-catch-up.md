@@ -1,0 +1,19 @@
+# A busy node could not catch up after a change of relay
+
+Ids: crowd-7 of f187c207
+
+State: fixed
+
+Found by: a model tester of crowds and many streams
+
+**How it showed.** A packager that recorded 100 streams of 6 Mbit/s lost its relay, and over 20 recordings had holes of up to 4 s.
+
+**Cause.** A node asked for 12,000 chunks a second however many it took live, and skipped once it had been behind for 1.5 s.
+
+**Fix.** The pace and the window of requests grow with the live rate. A packager with no edge skips only what its parent no longer has.
+
+**Cost.** Larger bursts from a parent to a busy child. The pace still falls when they are lost or queued.
+
+**What remains.** The fix has been shown only in the simulation. The one run with real processes, on busy cores, gave no verdict: a recording lacked pictures from before the fault.
+
+**Tests.** `TestABusyNodeLosesNoFrameWhenItsRelayDies` in `sim/treesim`. No test covers the packager's rule alone.
