@@ -109,6 +109,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [After two blocked viewers, an edge granted a crowd more sessions than it had seats](blocked-viewers-mislead-doors.md)
 - [A sender came and went unreported while an origin was silent](brief-sender-has-no-webhook.md)
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
+- [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
 - [Behind a deep queue, catching up kept the fleet dark](catching-up-fills-a-queue.md)
 - [A good chain was refused, and a cut one taken](chain-misjudged.md)
 - [A change of layer asked for a keyframe that it could not use](change-asks-too-near-a-keyframe.md)
@@ -155,7 +156,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Filler on a still picture closed the session](filler-closes-session.md)
 - [Firefox connects without checking its backups, and so cannot migrate](firefox-connects-before-it-checks-a-backup.md)
 - [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
+- [Frames left out messages that had been confirmed](frames-left-messages-out.md)
 - [An edge said `full` while it kept part of a learnt path free](full-by-a-cautious-estimate.md)
+- [After 8,192 past streams, new ones never went on air](full-catalog-stopped-new-streams.md)
 - [Good files of revocations were refused on a guess](good-revocations-refused.md)
 - [Good tokens were called damaged](good-tokens-called-damaged.md)
 - [The goodbyes of a silent edge's viewers filled a door](goodbyes-fill-a-door.md)
@@ -188,6 +191,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A caller that fell behind stayed behind](late-caller.md)
 - [A late layer held its viewers on the lowest](late-layer.md)
+- [A door that woke from a pause posted an old message as the latest](late-post-became-the-latest.md)
 - [A backup never heard its viewer, and closed the session after 7 s](late-recall-takes-the-path.md)
 - [A standby that was too far behind to go on air passed for a good one](late-standby-counted-on.md)
 - [An encoder that started late passed for a distant one](late-start-passes-for-a-long-path.md)
@@ -212,6 +216,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Commands of the manual destroyed a secret and a recording](manual-overwrites.md)
 - [A byte order mark made one secret two keys](mark-in-a-secret.md)
 - [Any sender's media could stand in for its Finished](media-for-finished.md)
+- [Confirmed messages were dropped, and a refused one was delivered](messages-had-no-owner.md)
 - [A migrated session that is asked to move repeats a second of audio](migrated-session-hints-zero.md)
 - [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
 - [A few bad links made an edge throw out everyone else](minority-limits-the-edge.md)
@@ -229,6 +234,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Half of ffmpeg 8.0's starts failed with a bad certificate](negative-serial.md)
 - [One lost keyframe request kept a sender off the air for good](never-asked-again.md)
 - [An edge's viewers get no backups in its first half second](new-edge-has-no-backups.md)
+- [A new relay had nothing from before its fetch](new-relay-lacked-earlier-chunks.md)
 - [Beside a silent machine, a page whose stream had ended never found the next](next-stream-never-found.md)
 - [A newcomer in a split fleet was told of no door on the other side](no-door-across-a-split.md)
 - [Behind haproxy, nobody reached a door while none was ready](no-door-is-ready.md)
@@ -249,6 +255,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender's opening keyframe was thrown away](opening-keyframe-dropped.md)
 - [A full origin closed a whole crowd of senders, though some fitted](origin-closes-too-many.md)
 - [An origin lost frames from 32 senders, with cores idle](origin-collapses.md)
+- [An origin that missed a message kept the old one as the latest](origin-missed-a-message.md)
 - [An origin that nobody could find took senders](origin-nobody-finds.md)
 - [An origin that wakes during a takeover makes it begin again](origin-wakes-in-a-takeover.md)
 - [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)

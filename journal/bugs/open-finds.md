@@ -19,7 +19,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | access-14 | An ICE restart that is sent again after a migration gets 204 and no credentials |
 | access-17 | `Watch` without `Wait` returns a dead door's connection error in place of the refusal |
 | access-15 | Five answers differ from docs/http.md |
-| cascade-5 | Once a fleet has had 8,192 streams, senders that start together never go on air, nor do later ones at their origin |
 | cascade-2 | Streams that have ended stay listed as live, with no fault |
 | cascade-7 | A stream with a still picture and live audio is refused to everybody, and its sender is never asked for a keyframe |
 | cascade-16 | A standby with the default trail never takes over from an origin whose uplink has narrowed, and halves the picture |
@@ -28,7 +27,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | cascade-3 | With over 8 streams, a stream is `not-live` and unlisted during a takeover |
 | cascade-10 | A door whose edge is cut from one origin lists a live broadcast as empty |
 | cascade-11 | After a split that comes in two steps, a stream that is being watched is `not-live` |
-| cascade-4 | With over 8 streams, frames are lost when both of an edge's relays die |
 | cascade-9 | A far zone slows every takeover, also for viewers beside the origins |
 | cascade-15 | With over 8 streams, an edge that cannot get one of a viewer's streams seats that viewer |
 | cascade-12 | A killed node that had another list of voters goes on blocking keyframe requests |
@@ -42,16 +40,12 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | crowd-3 | An edge that sends 55% of its stated rate answers `full` to every viewer of a thin stream |
 | crowd-6 | At 1,600 HLS viewers on HTTP/2, a packager keeps breaking its earlier viewers' connections in the middle of requests, and refuses nobody |
 | crowd-5 | Once 2,048 streams have ended at an origin in two minutes, a sender's goodbye is reported as `sender-lost` |
-| gateway-1 | Of two messages that are posted at once, one can get 204 and be thrown away |
-| gateway-2 | After an origin has hung, new viewers get an old message as the latest |
 | gateway-3 | With `--ladder`, one SRT loss ends the video of an intra-refresh feed |
 | gateway-4 | Two SRT encoders keep displacing each other, and neither gets on air |
 | gateway-5 | A ladder's layer runs at 12 times its limit once the frame rate rises |
 | gateway-6 | `--ladder` drops all of CC3 and delays CC1 at 59.94 frames a second |
 | gateway-8 | AAC in 5.1(side), quad or 2.1 by RTMP goes on air without audio |
 | gateway-9 | AAC in LATM by SRT goes on air without audio |
-| gateway-22 | Messages that got 204 are lost if over 20 wait for one frame |
-| gateway-15 | A message that was refused with 422 reaches viewers later |
 | gateway-10 | ffmpeg cannot send RTMP through `-f tee` or `-f fifo` |
 | gateway-17 | A restarted SRT encoder is refused as a second encoder |
 | gateway-13 | A ladder stretches a source that changes its shape |
@@ -67,7 +61,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | history-2 | After a cut of 4 s, sessions count as covered although their backup is void. A drain then loses them |
 | history-3 | A backup that cannot reach the viewers is given their sessions, and does not pass them on |
 | history-24 | Four nodes that are origin and edge do not survive the death of two |
-| history-6 | A confirmed timed message is lost at a takeover, and late joiners get the one before it |
 | history-4 | A drain gives sessions to a backup that has just fallen silent, although the other is healthy |
 | history-26 | In a plain rolling restart, requests about sessions that play get 404 |
 | history-7 | A sender that crashes is reported as `stopped` |
@@ -88,7 +81,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | history-19 | N34 |
 | leads-6 | With one idle link cut, `status` calls all viewers covered, and all go dark when their edge dies. |
 | leads-7 | A rolling restart of two edges ends the stock viewers who joined during its first step. |
-| leads-8 | A viewer who changes layer misses confirmed messages, and no picture. |
 | leads-14 | After a sender's break of about 2 s, some stock hls.js players freeze for 13 to 25 s. |
 | leads-16 | A draining node takes a new ffmpeg sender and then closes it, so its stream is off the air. |
 | leads-17 | One large Opus packet ends a gateway's whole feed, with its video. |
@@ -110,7 +102,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | migrate-9 | A replaced session that migrates is not ended, and takes a second seat |
 | migrate-10 | An ICE restart that is repeated after a migration gets 204 and no credentials |
 | migrate-11 | A drain puts every viewer without transport-cc on the lowest layer for a group |
-| night-2 | A door that wakes from a freeze posts an old score again, as the latest |
 | night-3 | After a finished rolling restart, one edge's death ends stock viewers that `status` calls covered |
 | night-4 | With the runbook's encoders, an origin's restart puts primary and standby on one origin, and nothing says so |
 | night-5 | The Kubernetes probe passes doors that refuse every token, so an update replaces all the doors that worked |
