@@ -35,6 +35,7 @@ func (f Frame) eachSEI(visit func(kind int, payload []byte)) {
 }
 
 // messageFilter lets each timed message through once, although every keyframe repeats the latest.
+// A viewer who has just joined gets only that one, even from a keyframe that repeats more.
 type messageFilter struct {
 	mu     sync.Mutex
 	latest map[string]uint64 // serial numbers, by stream
@@ -43,10 +44,17 @@ type messageFilter struct {
 func (m *messageFilter) newIn(frame Frame) (texts []string) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if frame.Audio() {
+		return nil
+	}
+	latest, watching := m.latest[frame.Stream]
 	frame.eachSEI(func(kind int, payload []byte) {
-		if message, ours := timed.Parse(kind, payload); ours && message.Serial > m.latest[frame.Stream] {
-			texts, m.latest[frame.Stream] = append(texts, message.Text), message.Serial
+		if message, ours := timed.Parse(kind, payload); ours && message.Serial > latest {
+			texts, latest = append(texts, message.Text), message.Serial
 		}
 	})
+	if m.latest[frame.Stream] = latest; !watching {
+		return texts[max(len(texts)-1, 0):]
+	}
 	return texts
 }

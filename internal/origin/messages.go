@@ -89,10 +89,11 @@ func (logs messageLogs) join(now mono.Time, s *sender, latest timed.Message) {
 	s.messagesCarried.Store(s.messageWriter.Carried())
 }
 
-// writeMessages puts messages into a frame. Any keyframe of a sender that is not on air may be the first that viewers get of it.
+// writeMessages puts messages into a frame. A keyframe that may begin a publication repeats those that the last one may have left out.
+// Even a sender on air can have one: it holds its frames back for a rival, and begins anew if that one wins and then goes.
 func (s *sender) writeMessages(now mono.Time, frame *media.Frame) {
 	log, repeat := s.messages.load(), 0
-	if s.orders.State != signal.OnAir {
+	if frame.Key && s.orders.Settled&(1<<frame.Track) == 0 {
 		repeat = len(log.Owed(now))
 	}
 	s.messageWriter.Write(frame, log, repeat)

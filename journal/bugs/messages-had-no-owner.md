@@ -14,9 +14,11 @@ Found by: a model tester of the gateway and timed data
 
 That alone failed one seed of 24: an origin that had just gone on air took a post before the copy of the last owner's had come. So the door brings the owner what the others have, and says 503 if its own copy was overtaken.
 
+Three of 200 seeds then still lost a message. A sender on air held its frames back for a returning primary, which won and hung up at once. The first sender began anew at a held keyframe, which had got its messages while that sender counted as on air, and the frames before it were dropped. The election now says which layers are settled (`Orders.Settled`), and every other keyframe repeats the recent messages.
+A copy for an origin that had not answered the door's survey could also leave a gap, which origins would never have noticed. It now has all recent messages.
+
 **Cost.** One more round trip for each post, if there are several origins. A door of f187c207 still gives a refused message to the origins that are not on air.
 
 **What remains.** A message that is posted at the moment of a takeover, at a door that is cut from the new origin, can still be overtaken there by another door's post. That needs the two posts to overlap, or the second door to be cut from the old origin. It has not been seen.
-One of 200 seeds of the random test (73) loses a confirmed message. A returning primary is closed within 0.1 s of its keyframe, and the viewer seems to miss the frames that carried it. One other loss, shortly before a primary was closed, was not traced.
 
 **Tests.** `TestEveryConfirmedMessageComesOnceAndInOrderUnderRandomFaults` and `TestARefusedMessageIsKeptNowhere` in `internal/node`.

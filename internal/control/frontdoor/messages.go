@@ -139,6 +139,9 @@ func (p *posting) order(ctx context.Context, message timed.Message) (timed.Copy,
 		return timed.Copy{}, p.unavailable()
 	}
 	owner, copied, mixed := "", message.Serial, false
+	if len(p.states) < len(p.origins) {
+		copied = 0 // a copy must leave no gap, since origins compare only their latest
+	}
 	for origin, state := range p.states {
 		message.Serial, copied, mixed = max(message.Serial, state.Serial+1), min(copied, state.Serial), mixed || !state.Orders()
 		if state.OnAir && (owner == "" || origin < owner) {
