@@ -13,7 +13,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"syscall"
 	"testing"
@@ -21,6 +23,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
@@ -58,8 +61,16 @@ func run(t *testing.T, schedule string, seed uint64, verbose bool) (output strin
 		"-work="+schedule, fmt.Sprint("-seed=", seed), "-profile="+*profile, fmt.Sprint("-no-migration=", *noMigration))
 	command.Dir, command.Env = workDir, []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1"}
 	text, err := command.CombinedOutput()
+	if worst := neverTolerated.Find(text); worst != nil {
+		testkit.Unexpected(t, "%s, seed %d: %s", schedule, seed, worst)
+	} else if code := command.ProcessState.ExitCode(); code != 0 && code != 1 {
+		testkit.Unexpected(t, "%s, seed %d: %v\n%s", schedule, seed, err, text)
+	}
 	return string(text), err == nil
 }
+
+// neverTolerated matches a breach of P1 to P3. Like a crash, it fails every test, also one that looks for a known issue or allows some bad seeds.
+var neverTolerated = regexp.MustCompile(`(?m)^P[123]: .*`)
 
 // TestWorker is the process that run starts. It ends without stopping the world, whose killed nodes can never stop.
 func TestWorker(t *testing.T) {
@@ -90,6 +101,9 @@ func TestWorker(t *testing.T) {
 	})
 	failures := (<-over).failures
 	pprof.StopCPUProfile()
+	slices.SortStableFunc(failures, func(a, b string) int { // so that lesser failures cannot crowd these out
+		return len(neverTolerated.FindStringIndex(b)) - len(neverTolerated.FindStringIndex(a))
+	})
 	for _, failure := range failures[:min(len(failures), 8)] {
 		fmt.Println(failure)
 	}

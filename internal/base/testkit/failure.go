@@ -18,7 +18,7 @@ import (
 //	}
 //
 // It runs again in a process of its own, in which the result is false. Here it passes only if it failed there, with
-// output that matches the reason. So it fails once the bug is gone, and then these lines are all that has to go.
+// output that matches the reason, and without a crash, a data race or a call of Unexpected. So it fails once the bug is gone, and then these lines are all that has to go.
 func ExpectFailure(t *testing.T, reason string) (judged bool) {
 	t.Helper()
 	const marker = "SPILLWAY_TEST_EXPECTS_FAILURE"
@@ -37,6 +37,14 @@ func ExpectFailure(t *testing.T, reason string) (judged bool) {
 	return true
 }
 
+// Unexpected fails a test in a way that ExpectFailure does not excuse.
+func Unexpected(t *testing.T, format string, args ...any) {
+	t.Helper()
+	t.Errorf("no known issue excuses this: "+format, args...)
+}
+
+var inexcusable = regexp.MustCompile(`(?m)^panic: |^fatal error: |^WARNING: DATA RACE|no known issue excuses this: `)
+
 // Only returns the value of -test.run that runs this test alone.
 func Only(t *testing.T) string {
 	levels := strings.Split(t.Name(), "/")
@@ -51,6 +59,8 @@ func judgeFailure(output []byte, exit error, reason string) error {
 	switch {
 	case exit == nil:
 		return errors.New("the test passes: remove its ExpectFailure, and its entry in docs/known-issues.md")
+	case inexcusable.Match(output):
+		return errors.New("the test failed in a way that its known issue does not explain")
 	case !regexp.MustCompile(reason).Match(output):
 		return fmt.Errorf("the test failed (%w), but not with %q", exit, reason)
 	}

@@ -22,4 +22,9 @@ func TestOnlyTheStatedFailureIsExpected(t *testing.T) {
 	if judgeFailure([]byte("address in use"), failed, "came twice") == nil {
 		t.Error("a failure for another reason was taken for the expected one")
 	}
+	for _, more := range []string{"panic: nil map", "fatal error: out of memory", "WARNING: DATA RACE", "    a_test.go:1: no known issue excuses this: P1"} {
+		if judgeFailure([]byte("frame 7 came twice\n"+more), failed, "came twice") == nil {
+			t.Errorf("the expected failure hid %q", more)
+		}
+	}
 }
