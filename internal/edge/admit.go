@@ -47,7 +47,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	if books && !e.ledger.admits(played) {
 		return signal.Grant{}, errPathBooked
 	}
-	join, done, err := e.joins.Offer()
+	join, done, err := e.joins.Offer(played)
 	if err != nil {
 		return signal.Grant{}, err
 	}

@@ -54,7 +54,7 @@ func (c *cluster) fillJoinQueue(n *Node) {
 	for range n.machine.Host.Cores() * int(time.Second/turn) {
 		rush.Go(func() {
 			for ctx.Err() == nil {
-				if _, done, err := n.joins.Offer(); err == nil {
+				if _, done, err := n.joins.Offer(false); err == nil {
 					time.Sleep(turn)
 					done()
 				} else {

@@ -6,7 +6,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
-- [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
@@ -19,7 +18,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
-- [A viewer who is failing over can be queued at a very slow edge](mover-queued-at-a-very-slow-edge.md)
 - [A frame comes just over 1 s late when a relay's uplink narrows](narrowed-relay-makes-a-frame-late.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
@@ -33,11 +31,15 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
-- [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
+- [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
+- [A full backup counts as cover](full-backup-counts-as-cover.md)
+- [Newcomers go to an edge that no viewer reaches](newcomers-go-to-an-unreached-edge.md)
+- [Open finds of f187c207](open-finds.md)
+- [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
 
 ## Partly fixed
 
@@ -82,6 +84,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
+- [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
+- [An export follows a layer that has stopped](export-follows-a-stopped-layer.md)
+- [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 
 ## Fixed
 
@@ -391,3 +396,47 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A node was taken for the one that had its address before](wrong-node-at-an-address.md)
 - [A publish page put the wrong sender on air](wrong-sender-on-air.md)
 - [Zero bytes in a secret file were taken for a secret](zeros-for-a-secret.md)
+- [A replaced sender returns on its old session](a-replaced-sender-returns-on-its-old-session.md)
+- [A return from a replay takes a failover seat](a-return-from-a-replay-takes-a-failover-seat.md)
+- [A slow retry displaces a newer sender](a-slow-retry-displaces-a-newer-sender.md)
+- [A node that had just started knew nothing of absent members](absent-members-unknown.md)
+- [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
+- [A session loses its backups for good](backups-lost-for-good.md)
+- [One bad keyframe ends a recording](bad-keyframe-ends-a-recording.md)
+- [A cache offers the lesser of two recordings](cache-offers-the-lesser-recording.md)
+- [The cache shares one viewer's refusal](cache-shares-one-viewers-refusal.md)
+- [Closing a segment races with a playlist](closing-a-segment-races-with-a-playlist.md)
+- [A cut edge connects a viewer without backups](cut-edge-connects-without-backups.md)
+- [An earlier timeline is not recorded](earlier-timeline-is-not-recorded.md)
+- [The start of an ffmpeg stops the packager](ffmpegs-start-stops-the-packager.md)
+- [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
+- [Nothing warned of a state directory that hung](hung-state-directory.md)
+- [A late copy of a call voids a backup](late-call-voids-a-backup.md)
+- [A late renewal undid a newer one](late-renewal.md)
+- [An edge that had not caught up ignored a revocation](list-ignored-until-caught-up.md)
+- [A listener stays at an interim edge](listener-stays-in-the-interim.md)
+- [A node that returned read the whole list again](long-list-sent-whole.md)
+- [A node became ready in a fleet of a much older release](misfit-without-a-greeting.md)
+- [A viewer who is failing over can be queued at a very slow edge](mover-queued-at-a-very-slow-edge.md)
+- [Revoking `ann#1234` threw out `ann`](name-cut-at-a-hash.md)
+- [Two relays of one name hang the others](namesakes-hang-relays.md)
+- [A revocation passed over a door that had just started](new-door-passed-over.md)
+- [Old frames return around HLS](old-frames-return-around-hls.md)
+- [A playlist is cut to a remembered size](playlist-cut-to-a-remembered-size.md)
+- [A live copy, a read-only start and a hanging disk](recorder-and-untried-disks.md)
+- [A sender that had renewed was shown with its old holder](renewed-sender-old-holder.md)
+- [A replay steps back at another packager](replay-steps-back-at-another-packager.md)
+- [A request about a moving session gets a wrong answer](request-misses-a-moving-session.md)
+- [An only voter trusted its restored disk](restored-voter-admits.md)
+- [Retention waits behind a full disk](retention-waits-behind-a-full-disk.md)
+- [A site's claims were misread](site-claims-misread.md)
+- [The first state directory closed every running door](state-directory-closes-doors.md)
+- [One changed bit revoked somebody else at every node](state-files-without-checksums.md)
+- [A node without a disk took it that nobody was revoked](stateless-node-knows-no-list.md)
+- [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
+- [The publish page hides a refused renewal](the-publish-page-hides-a-refused-renewal.md)
+- [A renewed viewer's ticket fell with its old token](ticket-falls-with-old-token.md)
+- [A fresh ticket needed no connection](unconnected-ticket.md)
+- [An undo called a holder let in while a file refused it](undo-beside-a-file.md)
+- [`up` kills its nodes](up-kills-its-nodes.md)
+- [Zeros in a playlist pass as a comment](zeros-in-a-playlist-pass-as-a-comment.md)

@@ -66,7 +66,7 @@ func (n *node) join() {
 }
 
 func (n *node) shakeHands() error {
-	join, done, err := n.Offer()
+	join, done, err := n.Offer(false)
 	if err != nil {
 		return err
 	}
@@ -162,7 +162,7 @@ func TestANodeWhoseMediaIsLateStillTakesItsStatedConnections(t *testing.T) {
 
 func TestAHandshakeThatHasBegunKeepsItsPlaceButNotForEver(t *testing.T) {
 	run(t, 1, ms, false, func(n *node) {
-		join, done, _ := n.Offer()
+		join, done, _ := n.Offer(false)
 		n.work(done)
 		n.arrive(100, 0)
 		for turn := 1; turn <= keptFlights+1; turn++ {

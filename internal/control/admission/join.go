@@ -40,10 +40,15 @@ type Join struct {
 
 // Offer takes the turn in which an offer is read and answered, or returns a *signal.Refusal. Unless it does, the caller must call done.
 // The handshakes of all earlier offers go first, so the edge grants only as many as it completes.
-func (q *Queue) Offer() (j *Join, done func(), err error) {
+// A viewer who is failing over goes before all newcomers' offers that are waiting, as it does in a door's line.
+func (q *Queue) Offer(moved bool) (j *Join, done func(), err error) {
 	j = &Join{queue: q, came: mono.Now()}
+	t := &turn{join: j, deadline: j.came}
+	if moved {
+		t.deadline = j.came.Add(-offerLimit)
+	}
 	ahead := int(q.offersWaiting.Add(1)) - 1
-	done = q.await(&turn{join: j, deadline: j.came}, time.After(offerLimit))
+	done = q.await(t, time.After(offerLimit))
 	q.offersWaiting.Add(-1)
 	now := mono.Now()
 	if q.Credits.noteTurn(now, ahead, now.Sub(j.came), done != nil); done == nil {

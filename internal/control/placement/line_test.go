@@ -131,12 +131,9 @@ func TestInARushEveryViewerHasAHandshakeOrAReasonInTimeHoweverSlowTheEdge(t *tes
 	}
 }
 
-// About one order of simultaneous events in 30 shows this. See journal/bugs/mover-queued-at-a-very-slow-edge.md.
+// Plain synctest orders simultaneous events at random, so each round is another order.
 func TestAViewerWhoFailsOverJoinsAVerySlowEdgeInTimeInEveryOrderOfEvents(t *testing.T) {
 	testkit.Slow(t)
-	if testkit.ExpectFailure(t, "failing over got queued|and one waited") {
-		return
-	}
 	for round := 0; round < 1000 && !t.Failed(); round++ {
 		synctest.Test(t, func(t *testing.T) { rush(t, 8*time.Millisecond, 5) })
 	}
@@ -154,7 +151,7 @@ func rush(t *testing.T, offerTakes time.Duration, doors int) {
 			var join *admission.Join
 			began := time.Now()
 			offer := Offer{Moved: moved, Undo: func(string, string) {}, Ask: func(context.Context, string) (Reply, error) {
-				j, done, err := q.Offer()
+				j, done, err := q.Offer(moved)
 				if join = j; err == nil {
 					time.Sleep(offerTakes)
 					done()
