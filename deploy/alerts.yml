@@ -115,7 +115,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} is cut off from the origins, or is an origin cut off from the fleet."
+          summary: "{{ $labels.instance }} is cut off from the origins, is an origin cut off from the fleet, or is a door that accepts no token."
       - alert: SpillwayRevocationsNotInForce
         expr: >
           spillway_revocation_file_bad == 1 or spillway_revocations_digest != scalar(spillway_revocations_digest

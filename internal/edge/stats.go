@@ -29,18 +29,18 @@ type shardState struct {
 
 // Stats describe an edge's audience. Counts run from its start.
 type Stats struct {
-	Viewers, Seats   int
-	Layers           [media.MaxLayers]int // streams being sent on each layer, lowest first
-	BelowBest        [media.MaxLayers]int // the same, by how many better layers their senders have
-	Leaving          int                  // viewers who have been told to open a session at another edge beside this one
-	Repairs          uint64               // packets sent again
-	Requests         uint64               // keyframe requests from viewers
-	Lowered          int                  // viewers who get less than they asked for, for want of capacity
-	Path             overload.Rate        // that sending is held to; infinite where there is no limit
-	Frozen, TooThin  int                  // viewers whose main picture stands still; whose link has no room for the lowest layers
-	Shed, HandedOver int                  // viewers
-	MostViewers      int                  // beyond which even movers are refused, if they are like those that it has
-	LowestBitrate    float64              // that the viewers' lowest layers take, in bit/s
+	Viewers, Seats     int
+	Layers             [media.MaxLayers]int // streams being sent on each layer, lowest first
+	BelowBest          [media.MaxLayers]int // the same, by how many better layers their senders have
+	Leaving            int                  // viewers who have been told to open a session at another edge beside this one
+	Repairs            uint64               // packets sent again
+	Requests           uint64               // keyframe requests from viewers
+	Lowered            int                  // viewers who get less than they asked for, for want of capacity
+	Path               overload.Rate        // that sending is held to; infinite where there is no limit
+	Frozen, TooThin    int                  // viewers whose main picture stands still; whose link has no room for the lowest layers
+	Shed, HandedOver   int                  // viewers
+	MostViewers        int                  // beyond which even movers are refused, if they are like those that it has
+	Lowest, MoversPath overload.Rate        // what the viewers would take of the path on their lowest layers; how much of it movers may fill
 	// From an offer to the first frame of its main picture leaving, over the latest joins.
 	FirstFrameP50, FirstFrameP99 time.Duration
 }
@@ -51,10 +51,10 @@ func (e *Edge) Stats() Stats {
 	stats := Stats{Viewers: e.roster.len(), Seats: e.seats, Lowered: d.Lowered, Path: d.Path}
 	stats.Shed, stats.HandedOver = int(e.control.shed.Load()), int(e.control.handedOver.Load())
 	stats.Frozen, stats.TooThin, stats.Leaving = e.troubled(mono.Now())
-	stats.MostViewers = d.Movers.Viewers
+	stats.MostViewers, stats.MoversPath = d.Movers.Viewers, d.MoversPath
 	e.roster.each(func(v *viewer) {
 		if v.seating.seated.Load() {
-			stats.LowestBitrate += v.demand.sample().Demand[overload.Bottom].Bits
+			stats.Lowest = stats.Lowest.Plus(v.demand.sample().Demand[overload.Bottom]).Plus(overload.Rate{Packets: d.Heard})
 		}
 	})
 	stats.FirstFrameP50, stats.FirstFrameP99 = e.starts.percentiles(mono.Now())

@@ -38,6 +38,14 @@ func (p *plan) checkPackager() (err error) {
 	return err
 }
 
+// recorded returns the patterns of the broadcasts that the node records.
+func (p *plan) recorded() []string {
+	if p.Record != "" && len(p.RecordOnly) == 0 {
+		return []string{"*"}
+	}
+	return p.RecordOnly
+}
+
 // newPackager makes the node's packager, which waits for its place in the tree.
 func (n *Node) newPackager() (err error) {
 	config := packager.Config{

@@ -2,13 +2,14 @@ package node
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge"
-	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/status"
@@ -21,9 +22,16 @@ func (n *Node) state() status.State {
 		return status.Draining
 	case !n.fed(), n.origin != nil && !n.collector.CaughtUp():
 		return status.Unfed
+	case n.servesOnlyByItsDoor() && n.revocations.Doubt() != nil:
+		return status.Unfed
 	default:
 		return status.Ready
 	}
+}
+
+// servesOnlyByItsDoor reports whether the node is of no use while it accepts no token. One with other roles serves the clients of other doors.
+func (n *Node) servesOnlyByItsDoor() bool {
+	return !slices.ContainsFunc([]fleet.Role{fleet.Origin, fleet.Relay, fleet.Edge}, n.plan.has)
 }
 
 // fed reports whether the node has its place in the trees that carry media and loads.
@@ -89,6 +97,7 @@ func (n *Node) report() status.Node {
 		}
 	}
 	report.Refusals, report.ZoneOnly = n.door.Refusals(), n.plan.ZoneOnly
+	report.Records = n.plan.recorded()
 	report.Absent = len(n.fleet.View().Absent)
 	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle() && n.drain.counted.Load()
 	return report
@@ -106,7 +115,14 @@ func describeAudience(stats edge.Stats) status.Audience {
 const mostExtrapolated = 4
 
 func (n *Node) describeRoom(stats edge.Stats) (room status.Room) {
-	room.LowestBitrate, room.MostBitrate = int(stats.LowestBitrate), int(overload.Stated{Bitrate: float64(n.plan.MaxMbit) * 1e6, NoDoor: n.plan.NoDoor}.ForMovers())
+	limit := func(rate float64) int {
+		if math.IsInf(rate, 1) {
+			return 0
+		}
+		return int(math.Ceil(rate))
+	}
+	room.LowestBitrate, room.MostBitrate = int(stats.Lowest.Bits), limit(stats.MoversPath.Bits)
+	room.LowestPackets, room.MostPackets = int(stats.Lowest.Packets), limit(stats.MoversPath.Packets)
 	if stats.MostViewers <= mostExtrapolated*stats.Viewers {
 		room.MostViewers = max(stats.MostViewers, stats.Viewers)
 	}

@@ -142,6 +142,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)
 - [A drain cut the sound](drain-cuts-sound.md)
 - [A drain ends the sessions of stock clients that are still connecting](drain-ends-connecting-sessions.md)
+- [`drain` does not warn of the last packager](drain-ignores-packagers.md)
+- [`drain` does not warn that the other edges lack packets](drain-ignores-packets.md)
 - [A drain left viewers of a slow, silent stream dark](drain-of-slides.md)
 - [A drain with no answer was reported as a success or a failure](drain-outcomes.md)
 - [A drain's cursor was taken for one from a lost timeline](drain-taken-for-lost-timeline.md)
@@ -290,6 +292,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Drops in an interface's queue were not counted](queue-drops-not-counted.md)
 - [Reading one sender's slices froze every stream of its origin](reading-starves-an-origin.md)
 - [A node that had started or woken was ready, and called a live stream not live](ready-too-soon.md)
+- [A node that accepts no token looks ready, or dead](ready-while-refusing-tokens.md)
 - [A node that had missed a rotation came back ready, and its 401 ended movers](ready-with-an-old-secret.md)
 - [A door was ready though every edge that it could use was drained](ready-with-drained-edges.md)
 - [The encoder recipes hung, or took a stream back](recipes.md)

@@ -104,7 +104,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | migrate-11 | A drain puts every viewer without transport-cc on the lowest layer for a group |
 | night-3 | After a finished rolling restart, one edge's death ends stock viewers that `status` calls covered |
 | night-4 | With the runbook's encoders, an origin's restart puts primary and standby on one origin, and nothing says so |
-| night-5 | The Kubernetes probe passes doors that refuse every token, so an update replaces all the doors that worked |
 | night-6 | With one of two balancers lost, the Go client and the gateway need over 15 s to connect |
 | night-7 | With host names in `--join` and Debian's usual `/etc/hosts`, three ready nodes refuse every token |
 | night-8 | A Kubernetes update takes the standby's origin before ffmpeg has returned from the primary's |
@@ -127,7 +126,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | packager-7 | Retention sets a replay's sequence numbers back to 0 |
 | packager-19 | A packager that is back at its address can still cause 404 (close to N67) |
 | state-24 | Step 2 of rotating the secret stops a stock hls.js player for good. |
-| state-23 | `drain` gives no warning, and then two thirds of the viewers get `full`. |
 | state-7 | A stream never ends for the receiver if the only origin stops just after `stream.started`. |
 | state-8 | Two different ends get the same webhook `id`, so the receiver drops the real one. |
 | state-9 | After an outage of the only origin, an end has the restart's time, or is never sent. |
@@ -135,11 +133,9 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | state-20 | After a pause of its first origin, a sender that crashes is reported as `stopped`. |
 | state-11 | `status` calls every viewer covered although the backups have no room. |
 | state-21 | After an edge's death, the session log lacks the first frame's time and many layer seconds. |
-| state-14 | `SpillwayRevocationStoreBad` cannot fire for a node that has not learnt who is revoked. |
 | state-15 | While another origin is dead, `stream.ended` takes 30 s. |
 | state-22 | A second origin sends each event 15 s after the one before, so its delay grows. |
 | state-18 | The session log says `moved` of sessions that were dropped. |
-| state-25 | `up --state-dir` writes its state file while its doors refuse every token. |
 | connect-1 | After two short outages of its own link, a covered Firefox viewer goes dark at one edge's death |
 | connect-2 | A burst over 50 Mbit/s costs a feed its standby for good, and a stale 413 later blocks its failover |
 | connect-3 | Plain RTMP at the RTMPS port counts as `unavailable`, and no setting is named |
@@ -157,7 +153,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | web-9 | "There is no recording of this broadcast" |
 | web-10 | The bar is 473 px wide. Statistics and Full screen are off the screen |
 | web-11 | Nothing until a reload |
-| web-17 | "Everyone on it moves to other nodes". The viewer loses its video. The page then says that the node can be stopped, while it is still recording. `lastOfItsKind` in ops/status/drain.go covers only origins and edges |
 | web-18 | The largest one's chart; "No broadcast matches" |
 
 ## ledger-1: sessions go to a backup that lacks one of their streams

@@ -125,7 +125,8 @@ func (s *Service) InUse() bool {
 	return s.inUse.Load() || s.config.Rumour.Heard()
 }
 
-var errNotCaughtUp = signal.Refuse(signal.Unavailable, "this node has started, and too few voters have caught up or answer, so it does not know who is revoked")
+// ErrNotCaughtUp is what Doubt returns.
+var ErrNotCaughtUp = signal.Refuse(signal.Unavailable, "this node has started, and too few voters have caught up or answer, so it does not know who is revoked")
 
 // Check implements token.SharedRevocations. A node serves nobody who is on its list. But until it has caught up,
 // that list may have holders who have been let back in, so it does not tell them that they are revoked.
@@ -136,7 +137,7 @@ func (s *Service) Check(holder signal.Holder) error {
 	case caughtUp:
 		return token.ErrRevoked
 	default:
-		return errNotCaughtUp
+		return ErrNotCaughtUp
 	}
 }
 
@@ -145,7 +146,7 @@ func (s *Service) Doubt() error {
 	if s.caughtUp.Load() || !s.InUse() {
 		return nil
 	}
-	return errNotCaughtUp
+	return ErrNotCaughtUp
 }
 
 // Run catches up, and then follows the voters until the context ends.

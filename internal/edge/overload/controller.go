@@ -61,6 +61,10 @@ type Decision struct {
 	Spare             Spare   // what they may book of a stated path
 	Pad               bool    // processor time is short and bits are not, so packets are padded to save sends
 
+	// MoversPath is what the viewers' lowest layers may take of the path before movers are refused. It is infinite where there is no limit.
+	MoversPath Rate
+	Heard      float64 // packets a second from each viewer, which count against it
+
 	Pressure      pressure.Level // of the latest shard, by its mean lag in the sample
 	PathShort     bool           // the path has too few bits or packets for all that was asked for
 	PathBusy      float64        // the share of the path that all that would take
@@ -105,7 +109,11 @@ type Controller struct {
 // Idle returns the decision before the first sample.
 func (c *Controller) Idle(shards int) Decision {
 	unlimited, p := Room{Viewers: math.MaxInt32}, c.pathPrices(c.capacity(Rate{}))
-	return Decision{Tick: shortestTick, Newcomers: unlimited, Movers: unlimited, Spare: unstated, Joins: c.joins(&p, load{}, shards)}
+	return Decision{Tick: shortestTick, Newcomers: unlimited, Movers: unlimited, MoversPath: forMovers(c.capacity(Rate{})), Spare: unstated, Joins: c.joins(&p, load{}, shards)}
+}
+
+func forMovers(path Rate) Rate {
+	return Rate{path.Bits * failoverLimit[bits], path.Packets * failoverLimit[packets]}
 }
 
 // Step takes the next sample.
@@ -120,6 +128,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		capacity = capacity.atMost(c.path.capacity())
 	}
 	p := c.prices(capacity)
+	d.MoversPath, d.Heard = forMovers(capacity), c.received
 	viewers, t := len(s.Viewers), p.total(now, c.wholeAt, s.Viewers)
 
 	spareBits := t.wanted[bits] < admitLimit[bits]

@@ -52,11 +52,6 @@ func (s Stated) pace(feed Rate) Rate {
 
 func (s Stated) beside(feed Rate) Rate { return s.rate().minus(feed).atLeast(s.rate().Times(0.5)) }
 
-// ForMovers returns the bit/s that the viewers' lowest layers may take before movers are refused, or zero if no bitrate is stated.
-func (s Stated) ForMovers() float64 {
-	return min(s.Bitrate, s.capacity(Rate{}).Bits) * failoverLimit[bits]
-}
-
 // joins returns how many a second the edge can afford beside the load that is being sent, or zero if it knows of no limit.
 func (s Stated) joins(p *prices, sending load, shards int) float64 {
 	joins := p.joins(sending)

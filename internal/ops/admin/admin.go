@@ -85,12 +85,12 @@ func New(config Config) http.Handler {
 	outer := http.NewServeMux()
 	outer.HandleFunc("GET /healthz", config.serveHealth)
 	outer.HandleFunc("GET /readyz", config.serveReadiness)
-	outer.Handle("/", config.guard(mux))
+	outer.Handle("/", config.guard(mux, promhttp.HandlerFor(onlyHealth{registry}, promhttp.HandlerOpts{})))
 	return outer
 }
 
 func (c Config) readiness() status.Readiness {
-	return status.Readiness{Name: c.Name, State: c.State(), Members: len(c.Members().Alive)}
+	return status.Readiness{Name: c.Name, State: c.State(), Members: len(c.Members().Alive), RefusesTokens: c.Tokens.Doubt() != nil}
 }
 
 func (c Config) serveHealth(w http.ResponseWriter, _ *http.Request) {

@@ -1,12 +1,18 @@
 package admin
 
 import (
+	"errors"
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
+
+	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 )
@@ -14,7 +20,9 @@ import (
 // guard admits operators. Loopback alone is no protection from the operator's
 // own browser, which any web page can aim at it: with a form, or by pointing a
 // DNS name of its own at 127.0.0.1.
-func (c Config) guard(next http.Handler) http.Handler {
+//
+// A scrape goes to doubted if nothing is wrong with its token but that the node does not know who is revoked.
+func (c Config) guard(next, doubted http.Handler) http.Handler {
 	crossSite := http.NewCrossOriginProtection()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if crossSite.Check(r) != nil {
@@ -24,6 +32,10 @@ func (c Config) guard(next http.Handler) http.Handler {
 		if !c.Loopback || !namesLoopback(r.Host) {
 			scope := token.Scope{Action: actionFor(r), Broadcast: token.AnyBroadcast}
 			if _, err := c.Tokens.Check(shownToken(r), scope, time.Now()); err != nil {
+				if scope.Action == token.Metrics && errors.Is(err, revocation.ErrNotCaughtUp) {
+					doubted.ServeHTTP(w, r)
+					return
+				}
 				w.Header().Set("WWW-Authenticate", `Basic realm="spillway: any user, and an admin token as the password"`)
 				signal.AsRefusal(err).Write(w)
 				return
@@ -31,6 +43,16 @@ func (c Config) guard(next http.Handler) http.Handler {
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// onlyHealth gathers the series that say what /readyz tells anybody. Their reader's token may have been revoked.
+type onlyHealth struct{ all prometheus.Gatherer }
+
+func (h onlyHealth) Gather() ([]*dto.MetricFamily, error) {
+	families, err := h.all.Gather()
+	return slices.DeleteFunc(families, func(family *dto.MetricFamily) bool {
+		return family.GetName() != "spillway_state" && family.GetName() != "spillway_revocation_store_bad"
+	}), err
 }
 
 // actionFor returns the least action that allows a request. A monitor's token reads no more than it must:

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"spillway.example/spillway/internal/ops/status"
 )
 
 const (
@@ -197,7 +199,7 @@ func (n *Node) command(config Config, edges int) []string {
 	return argv
 }
 
-// Start starts every node, and returns once all are ready and know each other.
+// Start starts every node, and returns once all are ready, know each other and accept tokens.
 // It goes tier by tier, so that no edge settles on an origin for want of a relay.
 func (f *Fleet) Start(ctx context.Context) error {
 	// The others would wait for a node that has ended.
@@ -222,6 +224,11 @@ func (f *Fleet) Start(ctx context.Context) error {
 			if err := node.Await(ctx, started); err != nil {
 				return err
 			}
+		}
+	}
+	for _, node := range f.Nodes { // only now, since it takes voters of every tier
+		if err := node.await(ctx, func(answer status.Readiness) bool { return !answer.RefusesTokens }); err != nil {
+			return err
 		}
 	}
 	return nil

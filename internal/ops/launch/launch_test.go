@@ -2,10 +2,14 @@ package launch
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,5 +60,23 @@ func TestAFleetThatStopsLetsItsNodesStoreWhatTheyHold(t *testing.T) {
 		if written(n) != "stored\n" {
 			t.Errorf("%s has not stored anything", n.Name)
 		}
+	}
+}
+
+func TestAFleetHasStartedOnlyOnceItAcceptsTokens(t *testing.T) {
+	fleet := testkit.Must(Plan(Config{Origins: 2, Edges: 1}))
+	defer fleet.Close()
+	const needed = 10
+	var askedOfAll atomic.Int32
+	admin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		refuses := fleet.Node("edge-1").PID() == 0 || askedOfAll.Add(1) < needed
+		fmt.Fprintf(w, `{"state": "ready", "members": 3, "refuses_tokens": %t}`, refuses)
+	}))
+	defer admin.Close()
+	for _, n := range fleet.Nodes {
+		n.Argv, n.Admin = []string{"sleep", "60"}, admin.URL
+	}
+	if err := fleet.Start(t.Context()); err != nil || askedOfAll.Load() < needed {
+		t.Errorf("it returned %v while the nodes refused tokens", err)
 	}
 }

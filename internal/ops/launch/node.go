@@ -155,8 +155,13 @@ func (n *Node) WaitReady(ctx context.Context) error { return n.Await(ctx, 1) }
 
 // Await returns once the node is ready and knows of at least so many members.
 func (n *Node) Await(ctx context.Context, members int) error {
+	return n.await(ctx, func(answer status.Readiness) bool { return answer.Members >= members })
+}
+
+// await returns once the node is ready and meets a further condition.
+func (n *Node) await(ctx context.Context, meets func(status.Readiness) bool) error {
 	for {
-		if answer := n.readiness(ctx); answer.State == status.Ready && answer.Members >= members {
+		if answer := n.readiness(ctx); answer.State == status.Ready && meets(answer) {
 			return nil
 		}
 		select {

@@ -50,6 +50,7 @@ func survivedAmong(edges []Node) (deaths int) {
 	var all Node
 	for _, edge := range edges {
 		all.Viewers, all.Room.LowestBitrate = all.Viewers+edge.Viewers, all.Room.LowestBitrate+edge.Room.LowestBitrate
+		all.Room.LowestPackets += edge.Room.LowestPackets
 	}
 	sizes, left := make([]int, len(edges)), 0
 	for i, edge := range edges {

@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"fmt"
+	"path"
 	"slices"
 
 	"spillway.example/spillway/internal/control/signal"
@@ -49,10 +50,10 @@ func (f Fleet) DrainRisks(name string) (risks []string) {
 		risks = append(risks, fmt.Sprintf("the other edges%s have room for %d of its %d viewers if their players show no ticket, as stock ones do not",
 			where, open, drained.Viewers))
 	}
-	return append(slices.Compact(risks), drained.lastOfItsKind(others, confined)...)
+	return slices.Concat(slices.Compact(risks), drained.lastOfItsKind(others, confined), f.recordingRisks(drained, others))
 }
 
-// lastOfItsKind warns of draining the last ready edge or origin while it is empty. One that is not has graver risks.
+// lastOfItsKind warns of draining the last ready node of a role. An edge or origin that is not empty has graver risks.
 func (n Node) lastOfItsKind(others []Node, confined bool) (risks []string) {
 	last := func(role string, inZone bool) bool {
 		return n.State == Ready && slices.Contains(n.Roles, role) &&
@@ -66,7 +67,33 @@ func (n Node) lastOfItsKind(others []Node, confined bool) (risks []string) {
 	} else if n.Viewers == 0 && last("edge", confined) {
 		risks = append(risks, "it is the last ready edge of its zone, so nobody can watch there until another is started")
 	}
+	if last("packager", false) {
+		risks = append(risks, "it is the last ready packager, so HLS viewers lose their video until another is started")
+	}
 	return risks
+}
+
+// recordingRisks names the broadcasts with a sender that only the drained node records.
+func (f Fleet) recordingRisks(drained Node, others []Node) []string {
+	var alone []string
+	for _, node := range f.Nodes {
+		for _, sender := range node.Senders {
+			if drained.records(sender.Broadcast) && !slices.ContainsFunc(others, func(other Node) bool { return other.records(sender.Broadcast) }) {
+				alone = append(alone, sender.Broadcast)
+			}
+		}
+	}
+	if slices.Sort(alone); len(alone) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("no other ready packager is known to record %s, so the recording ends when this node is stopped", shortList(slices.Compact(alone)))}
+}
+
+func (n Node) records(broadcast string) bool {
+	return slices.ContainsFunc(n.Records, func(pattern string) bool {
+		matches, _ := path.Match(pattern, broadcast) // its node has checked the pattern
+		return matches
+	})
 }
 
 // standbysAt returns the nodes' senders that carry this one's stream, or are ready to.
@@ -91,8 +118,12 @@ func (s Sender) replacedBy(other Sender) bool {
 func (n Node) roomFor(other Node, moved bool) int {
 	most := signal.Load{Seats: n.Seats}.Limit(moved)
 	room := min(most, cmp.Or(n.Room.MostViewers, most)) - n.Viewers
-	if each := other.Room.LowestBitrate / max(other.Viewers, 1); n.Room.MostBitrate > 0 && each > 0 {
-		room = min(room, (n.Room.MostBitrate-n.Room.LowestBitrate)/each)
+	fit := func(most, taken, theirs int) {
+		if each := float64(theirs) / float64(max(other.Viewers, 1)); most > 0 && each > 0 {
+			room = min(room, int(float64(most-taken)/each))
+		}
 	}
+	fit(n.Room.MostBitrate, n.Room.LowestBitrate, other.Room.LowestBitrate)
+	fit(n.Room.MostPackets, n.Room.LowestPackets, other.Room.LowestPackets)
 	return max(room, 0)
 }

@@ -15,6 +15,9 @@ func TestDrainRisks(t *testing.T) {
 	edge := func(name string, state State, viewers int) Node {
 		return Node{Name: name, State: state, Audience: Audience{Seats: 100, Viewers: viewers}}
 	}
+	packager := func(name string, records ...string) Node {
+		return Node{Name: name, State: Ready, Roles: []string{"packager"}, Records: records}
+	}
 	onAir, standby := origin("a", Ready, "game", signal.OnAir), origin("b", Ready, "game", signal.StandingBy)
 	with := func(node Node, change func(*Sender)) Node {
 		node.Senders = slices.Clone(node.Senders)
@@ -44,6 +47,10 @@ func TestDrainRisks(t *testing.T) {
 		"the last origin, empty":        {[]Node{{Name: "a", State: Ready, Roles: []string{"origin"}}, {State: Ready, Roles: []string{"edge"}}}, "the last ready origin"},
 		"a zone's last edge, empty":     {[]Node{{Name: "a", State: Ready, ZoneOnly: true, Roles: []string{"edge"}}, {Zone: "far", State: Ready, Roles: []string{"edge"}}}, "edge of its zone"},
 		"one of two empty edges":        {[]Node{{Name: "a", State: Ready, Roles: []string{"edge"}}, {State: Ready, Roles: []string{"origin", "edge"}}}, ""},
+		"too few packets":               {[]Node{{Name: "a", Audience: Audience{Viewers: 40}, Room: Room{LowestPackets: 4000}}, {State: Ready, Audience: Audience{Seats: 99}, Room: Room{MostPackets: 1500, LowestPackets: 200}}}, "room for 13 of its 40"},
+		"the last packager":             {[]Node{packager("a"), standby}, "the last ready packager"},
+		"the only recorder":             {[]Node{packager("a", "*"), packager("c", "semi-*"), standby}, "known to record cup,"},
+		"one of two recorders":          {[]Node{packager("a", "*"), packager("c", "c*"), standby}, ""},
 		"the other edge is draining":    {[]Node{edge("a", Ready, 1), edge("b", Draining, 0)}, "room for 0 of its 1"},
 	} {
 		got := strings.Join(Fleet{Nodes: c.nodes}.DrainRisks("a"), "; ")

@@ -17,7 +17,7 @@ type State string
 // The states of a node.
 const (
 	Ready       State = "ready"
-	Unfed       State = "unfed" // it reaches no origin, or is still being seeded
+	Unfed       State = "unfed" // it reaches no origin, or has not caught up since it started
 	Draining    State = "draining"
 	Unreachable State = "unreachable" // it did not answer the node that gathered the view
 	Stopped     State = "stopped"     // it was drained, and has gone
@@ -31,6 +31,8 @@ type Readiness struct {
 	Name    string `json:"name"`
 	State   State  `json:"state"`
 	Members int    `json:"members"` // live nodes that this one knows of, itself included
+	// RefusesTokens says that its own front door accepts no token yet, although its other roles may serve.
+	RefusesTokens bool `json:"refuses_tokens,omitempty"`
 }
 
 // Fleet is the body of /fleet.json.
@@ -64,6 +66,8 @@ type Node struct {
 	ProtocolInUse protocol.Version `json:"protocol_in_use,omitempty"`
 	// ZoneOnly says that its door seats viewers only in its zone.
 	ZoneOnly bool `json:"zone_only,omitempty"`
+	// Records has the patterns, as for path.Match, of the broadcasts that it records.
+	Records []string `json:"records,omitempty"`
 	Audience
 	Capacity         Capacity     `json:"capacity,omitzero"`
 	Room             Room         `json:"room,omitzero"`
@@ -85,8 +89,10 @@ type Capacity struct {
 // Room is what bounds an edge beside its seats, as a drain must know it. A limit of zero is none that is known.
 type Room struct {
 	MostViewers   int `json:"most_viewers"`   // that it has measured its processor and its path to carry
-	MostBitrate   int `json:"most_bitrate"`   // bit/s that --max-mbit leaves for the viewers' lowest layers
+	MostBitrate   int `json:"most_bitrate"`   // bit/s that its path, as stated or measured, leaves for the viewers' lowest layers
 	LowestBitrate int `json:"lowest_bitrate"` // bit/s that those take now
+	MostPackets   int `json:"most_packets"`   // the same two in packets a second, both ways together
+	LowestPackets int `json:"lowest_packets"`
 }
 
 // Revocations sums up the entries that are in force at a node.

@@ -155,7 +155,7 @@ async function drain() {
   try {
     /** @type {{risks: string[] | null}} */
     const { risks } = await (await call(`${path}/drain-risks`, 'GET')).json();
-    const question = `Drain ${name}? Everyone on it moves to other nodes, and it takes nobody new until it is restarted.`;
+    const question = `Drain ${name}? Everyone on it moves to other nodes if those can take them, and it takes nobody new until it is restarted.`;
     if (!confirm([question, ...(risks ?? []).map((risk) => `Warning: ${risk}.`)].join('\n\n'))) return;
     told = true;
     await call(`${path}/drain`, 'POST');
