@@ -22,4 +22,4 @@ Merging after each round that missed a node was not built. A dead node is missed
 **Cost.** An origin that hangs delays another's readiness by up to 3 s, or 6 s from another zone, and any drain by up to 3 s. Origins call each other about twice a second.
 A drain does not wait for an origin that hangs, since that would hold up every node's stop. If no other origin answers, it logs that, and the case is that of all origins restarting together.
 
-**Test.** `internal/node/totals_test.go` has a test for each way, and each failed before. `TestRestingBroadcastsAreBoundedAndTheWatchedOneStays` has the bound.
+**Test.** `internal/node/totals_test.go` has a test for each way, and each failed before. `TestRestingBroadcastsAreBoundedAndTheWatchedOneStays` has the bound. The schedule `totals-through-restarts` holds the figures to what its viewers did, through random pauses, cuts, drains and kills.

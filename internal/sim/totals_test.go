@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/ops/status"
+)
+
+func init() {
+	schedules["totals-through-restarts"] = schedule{totalsThroughRestarts, 10}
+}
+
+// totalsThroughRestarts has crowds come and go while an origin is paused or cut off. After each, nodes restart in any order,
+// each as soon as the last is ready. The fleet's figures must then equal the viewers' own.
+func totalsThroughRestarts(w *world) {
+	// A round waits for a silent node, and origins then copy from each other. Only a killed node needs that time: a drain hands over.
+	const copied = 8 * time.Second
+	w.startMigrating(between(w, 2, 3), func(l *layout) { l.origins, l.relays, l.deaf = between(w, 2, 4), 1, false })
+	peak := 0
+	for range 3 {
+		spare := func(*server) func() { return func() {} }
+		mend := oneOf(w, spare, w.pause, func(s *server) func() { return w.cut(s, everyone) })(oneOf(w, w.origins...))
+		time.Sleep(between(w, 6*time.Second, 12*time.Second))
+		crowd := w.arrive(between(w, 2, 8), time.Second)
+		for deadline := now() + time.Minute; len(crowd.watchingAt(now())) < len(crowd) && now() < deadline; {
+			time.Sleep(time.Second)
+		}
+		time.Sleep(copied)
+		w.leave(crowd)
+		peak = max(peak, len(crowd))
+		w.drain(oneOf(w, w.edges...))()
+		mend()
+		w.awaitFleet()
+		for left := w.servers(); len(left) > 0; w.awaitFleet() {
+			next := oneOf(w, left...)
+			if left = slices.DeleteFunc(left, func(s *server) bool { return s == next }); oneOf(w, true, false, false, false) {
+				time.Sleep(copied)
+				w.kill(next)()
+			} else {
+				w.drain(next)()
+			}
+		}
+		time.Sleep(copied)
+		w.expectCounts(peak, time.Duration(len(w.viewers))*1500*time.Millisecond)
+	}
+}
+
+// awaitFleet returns once every node is ready and knows all the others.
+func (w *world) awaitFleet() {
+	deadline := now() + time.Minute
+	for _, s := range w.servers() {
+		for operator := w.operator(s); ; time.Sleep(20 * time.Millisecond) {
+			if self, _ := operator.Self(context.Background()); self.State == status.Ready && self.Members == len(w.servers()) {
+				break
+			}
+			if now() > deadline {
+				w.failf("at %v %s is not ready, or lacks members", now(), s.name)
+				return
+			}
+		}
+	}
+}
