@@ -3,6 +3,7 @@ package recording
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
@@ -233,5 +234,43 @@ func shell(t *testing.T, script string, arguments ...string) {
 	t.Helper()
 	if output, err := exec.Command("sh", append([]string{"-c", script}, arguments...)...).CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", script, err, output)
+	}
+}
+
+// rm lists a folder once, and then removes its files one by one, in any order.
+func TestWhatIsRecordedAfterASlowRemovalIsWhole(t *testing.T) {
+	truth := segmentsOf(1, 2*time.Second, 0, 60)
+	for seed := range uint64(200) {
+		random, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+		f, next := testkit.Must(openFolder(dir, game, noSync)), 0
+		store := func(count int) {
+			for _, s := range truth[next : next+count] {
+				if err := f.store(s); err != nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+			}
+			next += count
+		}
+		store(8)
+		files := testkit.Must(os.ReadDir(f.path))
+		for _, i := range random.Perm(len(files)) {
+			if err := os.Remove(filepath.Join(f.path, files[i].Name())); err != nil {
+				t.Fatal(err)
+			}
+			store(random.IntN(3))
+		}
+		after := truth[next : next+8]
+		store(len(after))
+		rest, _ := testkit.Must(Read(dir, game)).OnDisk()
+		if err := rest.Export(t.Context(), io.Discard, hls.Opus); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		listed := map[string]bool{}
+		for _, s := range slices.Concat(rest.segments(0), rest.segments(hls.Opus)) {
+			listed[s.name] = true
+		}
+		if _, err := os.Stat(filepath.Join(f.path, indexName)); err != nil || slices.ContainsFunc(after, func(s *hls.Segment) bool { return !listed[s.Name] }) {
+			t.Fatalf("seed %d: the index or a later segment is missing: %v", seed, err)
+		}
 	}
 }

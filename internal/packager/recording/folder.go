@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hls"
 )
 
@@ -42,8 +43,9 @@ type folder struct {
 	reached   map[source]media.Position // the end of what is stored of each; nil if the playlists must be read
 	indexed   bool                      // the index names every playlist
 
-	recent [hls.Renditions][]stored // the last segments that the playlists have named
-	lost   int                      // how many of those have gone from the recording; the recorder resets it
+	inits  [hls.Renditions]*cmaf.Init // of each rendition's latest segment
+	recent [hls.Renditions][]stored   // the last segments that the playlists have named
+	lost   int                        // how many of those have gone from the recording; the recorder resets it
 }
 
 // source is one rendition of one publication. Positions of two publications cannot be compared, since a fleet that restarts begins a new timeline.
@@ -121,7 +123,10 @@ func (f *folder) load(r hls.Rendition) error {
 	unlisted := slices.DeleteFunc(slices.Clone(f.recent[r]), func(s stored) bool { return listed[s.name] })
 	lost := len(unlisted)
 	for _, s := range unlisted {
-		file, err := f.stat(s.name)
+		file, err := f.stat(s.init)
+		if file != nil {
+			file, err = f.stat(s.name)
+		}
 		if file != nil && file.Size() == int64(s.bytes) && f.continuesWith(r, s) && s.take >= f.playlists[r].last.take {
 			playlist.segments, lost, err = append(playlist.segments, s), lost-1, f.list(r, s)
 		}
@@ -176,7 +181,7 @@ func (f *folder) store(segment *hls.Segment) error {
 	return f.writeIndex()
 }
 
-// createFiles makes a segment durable, with its initialisation section and the folder if those are new.
+// createFiles makes a segment durable, with the initialisation sections and the folder if those are new or missing.
 func (f *folder) createFiles(segment *hls.Segment) error {
 	if f.newest.name == "" {
 		broadcast := filepath.Dir(f.path)
@@ -184,9 +189,16 @@ func (f *folder) createFiles(segment *hls.Segment) error {
 			return err
 		}
 	}
-	if segment.Init.Name != f.playlists[segment.Rendition].last.init {
-		if err := f.create(segment.Init.Name, segment.Init.Data); err != nil {
-			return err
+	f.inits[segment.Rendition] = segment.Init
+	for r, init := range f.inits {
+		if init == nil {
+			continue
+		}
+		// The removal of an earlier recording may have taken one that this recording shares.
+		if file, _ := f.stat(init.Name); file == nil || init.Name != f.playlists[r].last.init {
+			if err := f.create(init.Name, init.Data); err != nil {
+				return err
+			}
 		}
 	}
 	return f.create(segment.Name, segment.Data)
@@ -274,7 +286,7 @@ func (f *folder) finish() (err error) {
 }
 
 func (f *folder) writeIndex() error {
-	if f.indexed {
+	if index, _ := f.stat(indexName); index != nil && f.indexed {
 		return nil
 	}
 	recording, err := read(f.path)
