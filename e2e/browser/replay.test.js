@@ -54,3 +54,28 @@ test('a viewer who has given its seat up for a replay returns as a newcomer', as
   await plays(page, 'game');
   assert.equal(await page.evaluate('player.viewer.moves'), 0);
 });
+
+test('a replay opens the fuller of two recordings, and is unavailable while no packager runs', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=2', `--record=${scratch()}`] });
+  /** @param {string} name */
+  const recorded = async (name) => (await (await fetch(`${cluster.node(name).http}/hls/cup/recordings?token=${cluster.token}`)).json()).seconds?.game ?? 0;
+  const listed = async () => (await (await fetch(`${cluster.door}/streams/cup`, { headers: { Authorization: `Bearer ${cluster.token}` } })).json()).hls ?? [];
+  await cluster.inflict('packager-1', 'killed');
+  await cluster.send([{ stream: 'game' }]);
+  await until('12 s on one disk', async () => (await recorded('packager-2')) >= 12, PATIENCE_MS);
+  await cluster.revive('packager-1', 'killed');
+  await until('the other to record, and be listed', async () => (await recorded('packager-1')) > 0 && (await listed()).length === 2, PATIENCE_MS);
+
+  const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
+  const hls = [cluster.node('packager-1').http, cluster.node('packager-2').http];
+  await page.route('**/streams/cup', (route) => route.fulfill({ json: { streams: ['game'], hls } })); // a door lists them in any order
+  await says(page, 'Live');
+  const [index] = await Promise.all([page.waitForRequest(/recording\.m3u8/), page.evaluate('player.replay()')]);
+  assert.equal(new URL(index.url()).origin, hls[1]);
+
+  await page.unrouteAll();
+  await Promise.all(['packager-1', 'packager-2'].map((name) => cluster.inflict(name, 'killed')));
+  await until('no packager to be listed', async () => (await listed()).length === 0, PATIENCE_MS);
+  await page.evaluate('player.goLive(); player.replay()');
+  await page.getByText('Recordings are unavailable for now').waitFor();
+});

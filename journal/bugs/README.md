@@ -87,6 +87,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
 - [An export follows a layer that has stopped](export-follows-a-stopped-layer.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
+- [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
 
 ## Fixed
 
@@ -406,7 +407,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
 - [A session loses its backups for good](backups-lost-for-good.md)
 - [One bad keyframe ends a recording](bad-keyframe-ends-a-recording.md)
-- [A cache offers the lesser of two recordings](cache-offers-the-lesser-recording.md)
 - [The cache shares one viewer's refusal](cache-shares-one-viewers-refusal.md)
 - [Closing a segment races with a playlist](closing-a-segment-races-with-a-playlist.md)
 - [A cut edge connects a viewer without backups](cut-edge-connects-without-backups.md)
@@ -443,3 +443,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An undo called a holder let in while a file refused it](undo-beside-a-file.md)
 - [`up` kills its nodes](up-kills-its-nodes.md)
 - [Zeros in a playlist pass as a comment](zeros-in-a-playlist-pass-as-a-comment.md)
+- [Removing a live stream's folder spoils what is recorded afterwards](slow-removal-spoils-the-next-recording.md)

@@ -1,12 +1,12 @@
-# A cache offers the lesser of two recordings
+# A replay opens the lesser of two recordings, or denies that there is one
 
-Ids: web-6 of f187c207, the server's side
-State: fixed
+Ids: web-6 and web-9 of f187c207
+State: partly fixed
 Found by: a model tester, on the pages
 
 ## How it showed
 
-With two recorders, of which one had been down, a replay had only the last 18 s of 83 and lacked a stream.
+With two recorders, of which one had been down, a replay had only the last 18 s of 83 and lacked a stream. With no packager running, the page said that there was no recording.
 
 ## The cause
 
@@ -15,11 +15,13 @@ A packager spoke only of its own recording, and did not say how long that was. B
 ## The fix
 
 The list of recordings gives their lengths. Packagers with one `--hls-url` ask each other, list the streams of all, and redirect the index to the one with the most.
+The player asks every address, and takes each stream from the one that has most of it. It says that there is no recording only if all have answered so.
 
 ## The cost
 
-A list reads the broadcast's playlists. A list or an index waits up to 1 s for a packager that does not answer, and then goes without it.
+A list reads the broadcast's playlists. A list or an index waits up to 1 s for a packager that does not answer, and then goes without it. The player waits up to 1.5 s likewise. In a fleet that never had a packager, a replay is now called unavailable.
+A recorder that has left the fleet is not asked, so a packager that remains and has nothing still yields "no recording".
 
 ## The test
 
-`TestPackagersAtOneAddressReplayTheFullestRecordingAndDoNotMixTheirs` in `internal/node`.
+`TestPackagersAtOneAddressReplayTheFullestRecordingAndDoNotMixTheirs` in `internal/node`, `web/test/recorders.test.js`, and the last test of `e2e/browser/replay.test.js`.

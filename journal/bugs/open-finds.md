@@ -139,9 +139,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | connect-1 | After two short outages of its own link, a covered Firefox viewer goes dark at one edge's death |
 | connect-2 | A burst over 50 Mbit/s costs a feed its standby for good, and a stale 413 later blocks its failover |
 | connect-3 | Plain RTMP at the RTMPS port counts as `unavailable`, and no setting is named |
-| tools-3 | Removing a live stream's folder spoils what is recorded afterwards |
-| tools-4 | Moving it to another disk destroys stored segments |
-| tools-5 | A backup that is made during the event cannot be exported |
 | tools-6 | Step 3 of a rotation voids the tickets of viewers who have no old token |
 | tools-7 | The rolling restart that is advised after step 3 drops our own clients |
 | tools-9 | A packager that is away for under 0.5 s loses 6 to 7 s of video |
@@ -150,7 +147,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | web-4 | French |
 | web-5 | The old score stays over moving video. The menu still shows CC1, and the statistics name the dead edge |
 | web-8 | The audio ignores both, and `goLive()` unmutes. `state` is `reconnecting`, and `moves` becomes 1. No `RangeError`. The closed player plays, audible and invisible |
-| web-9 | "There is no recording of this broadcast" |
 | web-10 | The bar is 473 px wide. Statistics and Full screen are off the screen |
 | web-11 | Nothing until a reload |
 | web-18 | The largest one's chart; "No broadcast matches" |
@@ -193,25 +189,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 
 - Got: `refusals_total{reason="unavailable"}` rises while the doors are healthy, and the log has only Go's TLS error. The opposite mistake gets `bad-request` and advice.
 - Cause: `rtmp.Answer` returns `guard.err` raw, and `refusalOf` makes that `unavailable`.
-
-## tools-3
-
-- **Trigger.** `rm -rf` of a live stream's folder, which the manual allows. strace slows it to 5 s, to stand for a long recording. `rm` says "Directory not empty".
-- **Got.** For 10 of 20 streams, what was recorded afterwards could not be replayed (503) or exported. In one run `recording_failing` was 0, with no warning. In two, a warning named a missing `init-*.mp4`.
-- **Cause.** When a playlist has gone, the folder is opened again, and `folder.create` keeps the `init-*.mp4` that `rm` has not yet reached. Once that goes, `folder.store` never writes it again, since `s.init == end.last.init`.
-- **Fix.** Make sure of the init file and the index at each segment.
-
-## tools-4
-
-- **Trigger.** `mv` of a live stream's folder to another file system, slowed to 10 s. `mv` says "Directory not empty". The control renames it.
-- **Got.** 300 pictures of each stream are in neither folder, and the packager gives no warning. 4 of 8 streams also had tools-3.
-- **Cause.** The packager writes into the folder that `mv` has already listed, and then deletes. **Fix.** Say that a live folder must first be renamed on its own disk.
-
-## tools-5
-
-- **Trigger.** `tar` of the directory during the event, at 5 s for each stream. This was a lead of `packager`.
-- **Got.** `export` of the restored copy writes nothing, for 9 of 9 streams.
-- **Cause.** A playlist is copied later than the list of files, so it names segments that the copy lacks. `Export` stops at the first. **Fix.** Leave out missing last entries, with a warning.
 
 ## tools-6
 

@@ -1,6 +1,6 @@
 # A live copy, a read-only start and a hanging disk
 
-Ids: tools-5, none; they were in f187c207
+Ids: tools-5; the others have none, and were in f187c207
 State: fixed
 Found by: a model tester, on recordings and HLS, for the copy; a model that read the code, for the others
 

@@ -3,17 +3,17 @@ import { html } from '../common/dom.js';
 import { Refusal } from '../common/refusal.js';
 import { HLSPlayback } from './hls-playback.js';
 import { Mirrors } from './mirrors.js';
+import { chooseRecorder, findRecorders } from './recorders.js';
 
 /** @import { Doors } from '../common/doors.js' */
 
 const TICK_MS = 250;
-const LOOK_TIMEOUT_MS = 5000;
 // Video that should move and has not for this long is started again, at another packager if there is one.
 const STALL_MS = 8000;
 
 /**
  * Plays one stream of a broadcast's recording, in a video with the browser's own controls.
- * It stays with one packager, since two may have recorded different parts. If that one fails, it goes on at another from the same time of day.
+ * It stays with the packager that has most of it, since two may have recorded different parts. If that one fails, it goes on at another from the same time of day.
  */
 export class Replay {
   video = html('video', { class: 'spillway-replay', controls: true, playsinline: true });
@@ -27,7 +27,10 @@ export class Replay {
   #stream;
   /** Where to start, as a RecordingStart of HLSPlayback. */
   #start;
-  #mirrors = new Mirrors();
+  /** The packager that was chosen last. */
+  #server = '';
+  /** Those at which the playback has failed, the latest last. @type {string[]} */
+  #failed = [];
   #backoff = new Backoff();
   /** @type {HLSPlayback | 'looking' | 'closed' | undefined} */
   #playback;
@@ -83,11 +86,12 @@ export class Replay {
     if (moves || (video.paused && this.#hasPlace)) {
       [this.#mediaTime, this.#movedAt] = [video.currentTime, now];
       this.#backoff.reset();
+      this.#failed = [];
     }
     if (this.#playback.failed || now - this.#movedAt > STALL_MS) {
       if (this.#playback.unsupported) this.refusal = new Refusal('unsupported-codec', 'the browser cannot play the recording');
       this.#backoff.failed(now);
-      this.#mirrors.rotate();
+      this.#failed = [...this.#failed.filter((server) => server !== this.#server), this.#server];
       this.#stop();
     }
     this.#changed();
@@ -101,21 +105,20 @@ export class Replay {
     if (refusal) this.#backoff.failed(performance.now(), refusal.retryAfterMs);
     else {
       const packager = new Mirrors();
-      packager.update([this.#mirrors.first ?? '']);
-      if (!this.streams.includes(this.#stream)) [this.#stream] = this.streams;
+      packager.update([this.#server]);
       const path = `/hls/${this.#path}/${encodeURIComponent(this.#stream)}/recording.m3u8`;
       this.#playback = new HLSPlayback(this.video, path, packager, () => this.#doors.bearer, this.#start);
     }
     this.#changed();
   }
 
-  /** Finds a packager that has recorded the broadcast, and puts it first. */
+  /** Finds the recorded streams, and chooses one of them and its packager. */
   async #look() {
-    this.#mirrors.update(JSON.parse((await this.#doors.ask(`/streams/${this.#path}`)).body).hls ?? []);
-    if (!this.#mirrors.first) throw new Refusal('not-found', 'the fleet has no packager');
-    const response = await this.#mirrors.fetch(`/hls/${this.#path}/recordings?token=${encodeURIComponent(this.#doors.bearer)}`, AbortSignal.timeout(LOOK_TIMEOUT_MS));
-    if (!response.ok) throw await Refusal.read(response);
-    ({ streams: this.streams } = await response.json());
+    const servers = JSON.parse((await this.#doors.ask(`/streams/${this.#path}`)).body).hls ?? [];
+    const recorders = await findRecorders(servers, `/hls/${this.#path}/recordings?token=${encodeURIComponent(this.#doors.bearer)}`);
+    this.streams = [...new Set(recorders.flatMap(({ streams }) => streams))];
+    if (!this.streams.includes(this.#stream)) [this.#stream] = this.streams;
+    this.#server = chooseRecorder(recorders, this.#stream, this.#failed);
   }
 
   /** A browser that wants a click before it plays audio gets the video muted. */

@@ -58,6 +58,7 @@ export function describeBehindLive(reason) {
  */
 export function describeReplay({ state, refusal }) {
   if (refusal?.reason === 'not-found') return ['No recording', 'There is no recording of this broadcast.'];
+  if (refusal?.reason === 'unavailable') return ['Unavailable', 'Recordings are unavailable for now.'];
   return state === 'playing' ? ['Replay', ''] : describe(state, refusal);
 }
 
