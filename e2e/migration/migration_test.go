@@ -79,7 +79,7 @@ func play(t *testing.T, s setting, phases ...phase) {
 		testkit.Eventually(t, patience, name+" plays", func() bool { return len(records[name].times("video")) > 10 })
 		t.Logf("%-14s connected in %v", name, records[name].times("connected")[0].Sub(records[name].times("answered")[0]).Round(time.Millisecond))
 	}
-	covered := func(view status.Fleet) bool { return view.Totals.Covered == len(clients) }
+	covered := func(view status.Fleet) bool { return view.Totals.Covered+view.Totals.CoveredInInterim == len(clients) }
 	f.await(t, "every session is covered", covered)
 	time.Sleep(3 * time.Second)
 

@@ -84,7 +84,8 @@ func (n *Node) report() status.Node {
 	if n.edge != nil {
 		stats := n.edge.Stats()
 		report.Audience, report.RequestsReceived = describeAudience(stats), stats.Requests
-		report.Covered = n.backups.Stats().Covered
+		backups := n.backups.Stats()
+		report.Covered, report.CoveredInInterim = backups.Covered, backups.CoveredInInterim
 		report.Room, report.Capacity = n.describeRoom(stats), status.Capacity{Mbit: n.plan.MaxMbit, Packets: n.plan.MaxPackets}
 	}
 	if n.origin != nil {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"sync"
 	"time"
 )
@@ -17,8 +16,6 @@ func init() {
 	schedules["outlive-an-unreached-backup"] = schedule{deathBesideAnUnreachedBackup, 6}
 	schedules["outlive-a-failed-heir"] = schedule{drainBesideAFailedBackup, 10}
 	addKnownIssue("newcomers-go-to-an-unreached-edge", newcomersMeetAnUnreachedEdge, `had neither video nor an alert`)
-	addKnownIssue("a-full-backup-counts-as-cover", bothEdgesAreFull, `sessions counted as covered`)
-	addKnownIssue("an-unfed-edge-wins-a-tie", edgeIsCutOffWithHalfItsArbiters, `stayed at an edge without a feed`)
 }
 
 // calmPeriod is how long a fleet may take to bring every backup back.
@@ -28,8 +25,8 @@ const calmPeriod = 35 * time.Second
 func (w *world) expectLiveness(crowd audience) {
 	time.Sleep(calmPeriod)
 	w.expect(crowd, 0, "is not served after a calm period", func(v *watcher) bool { return !v.watchesAt(now()) })
-	if covered := must(w.operator(w.origins[0]).Fleet(context.Background())).Totals.Covered; covered != len(crowd) {
-		w.failf("%d of %d sessions are covered after a calm period", covered, len(crowd))
+	if totals := w.totals(); totals.Covered+totals.CoveredInInterim != len(crowd) {
+		w.failf("%d and %d of %d sessions are covered after a calm period", totals.Covered, totals.CoveredInInterim, len(crowd))
 	}
 	began := now()
 	oneOf(w, w.drain, w.kill)(w.edge(oneOf(w, crowd...).edgeAt(now())))
@@ -129,27 +126,4 @@ func newcomersMeetAnUnreachedEdge(w *world) {
 	crowd := w.seatStock(12, w.edges[1:])
 	time.Sleep(startWithin)
 	w.expect(crowd, 0, "had neither video nor an alert", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
-}
-
-// bothEdgesAreFull compares the count of covered sessions with those that outlive their edge.
-func bothEdgesAreFull(w *world) {
-	const seats = 16
-	w.startMigrating(2, func(l *layout) { l.seats = seats })
-	crowd := w.seatOn(w.edges[0], seats)
-	w.seatOn(w.edges[1], seats)
-	covered := must(w.operator(w.origins[0]).Fleet(context.Background())).Totals.Covered
-	w.kill(w.edges[0])
-	time.Sleep(resumeWithin)
-	if survived := len(crowd.watchingAt(now())); covered > 2*survived {
-		w.failf("%d sessions counted as covered, and %d of one edge's went on", covered, survived)
-	}
-}
-
-// edgeIsCutOffWithHalfItsArbiters leaves an edge only the relays, while its backups have every origin.
-func edgeIsCutOffWithHalfItsArbiters(w *world) {
-	w.startMigrating(3, func(l *layout) { l.origins, l.relays = 2, 2 })
-	crowd := w.seatOn(w.edges[0], 4)
-	w.divide([]*server{w.edges[0], w.relays[0], w.relays[1]})
-	time.Sleep(2 * resumeWithin)
-	w.expect(crowd, 0, "stayed at an edge without a feed", func(v *watcher) bool { return !hasMigrated(v) })
 }

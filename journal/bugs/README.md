@@ -20,6 +20,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [A frame comes just over 1 s late when a relay's uplink narrows](narrowed-relay-makes-a-frame-late.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
+- [Newcomers go to an edge that no viewer reaches](newcomers-go-to-an-unreached-edge.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
@@ -81,6 +82,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
+- [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
 - [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
@@ -103,6 +105,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
+- [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
+- [A session loses its backups for good](backups-lost-for-good.md)
 - [A bad line and a restart let a holder back in](bad-line-at-a-start.md)
 - [A healthy edge hands over a viewer whose own link is bad](bad-link-hands-a-viewer-over.md)
 - [Bad paths to some children made a parent shed the healthy ones](bad-paths-shed-the-healthy.md)
@@ -128,6 +132,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [With a spare origin, one cut link left an edge's viewers dark](cut-beside-a-spare-origin.md)
 - [One cut link darkened the stream that still arrived, for viewers of several](cut-darkens-a-viewers-other-streams.md)
 - [One cut link darkened the viewers of a stream that still reached every edge](cut-darkens-other-streams.md)
+- [A cut edge connects a viewer without backups](cut-edge-connects-without-backups.md)
 - [A frame that its sender cut short went out as whole](cut-frame.md)
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
@@ -165,6 +170,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Firefox connects without checking its backups, and so cannot migrate](firefox-connects-before-it-checks-a-backup.md)
 - [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
 - [Frames left out messages that had been confirmed](frames-left-messages-out.md)
+- [Sessions counted as covered that would not have outlived their edge](full-backup-counts-as-cover.md)
 - [An edge said `full` while it kept part of a learnt path free](full-by-a-cautious-estimate.md)
 - [After 8,192 past streams, new ones never went on air](full-catalog-stopped-new-streams.md)
 - [Good files of revocations were refused on a guess](good-revocations-refused.md)
@@ -180,6 +186,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Nobody aborts a handshake at an edge that dies a second after its start](handshake-at-a-new-edge.md)
 - [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
 - [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
+- [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
@@ -197,6 +204,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The lab passed runs that had not done or measured what was asked](lab-passes-wrongly.md)
 - [A short lapse of leases put a full path's viewers out of order](lapsed-lease-loses-the-queue.md)
 - [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
+- [A late copy of a call voids a backup](late-call-voids-a-backup.md)
 - [A caller that fell behind stayed behind](late-caller.md)
 - [A late layer held its viewers on the lowest](late-layer.md)
 - [A door that woke from a pause posted an old message as the latest](late-post-became-the-latest.md)
@@ -214,6 +222,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A test's node lost the link port that it had been given](link-port-taken-in-tests.md)
 - [A list that was written again and again never took full effect](list-never-settles.md)
 - [A listener lost its sound whenever another stream went live](listener-cut-by-new-stream.md)
+- [A listener stays at an interim edge](listener-stays-in-the-interim.md)
 - [A nearly empty edge that stopped hearing its viewers kept them for 7 s](lone-viewer-on-a-deaf-edge.md)
 - [In a long group, a newcomer got `not-live`, or a session without a picture](long-groups.md)
 - [After an outage of over 32,768 packets the picture never came back](long-outage.md)
@@ -311,6 +320,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A frame that had been given up was repaired 2 s late](repair-two-seconds-late.md)
 - [A repeated ICE restart got no credentials](repeated-ice-restart.md)
 - [A moved viewer's timestamps went back by hours](reports-without-a-clock.md)
+- [A request about a moving session gets a wrong answer](request-misses-a-moving-session.md)
 - [Two keyframe requests reached the sender together](requests-after-a-stall.md)
 - [Two origins asked one encoder within 2 s at a takeover](requests-at-a-takeover.md)
 - [Both sides of a split fleet ask one encoder](requests-in-a-split.md)
@@ -356,6 +366,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A primary and its standby ended up on one origin](standby-on-one-origin.md)
 - [A backup whose feed was far behind replayed an old keyframe](starved-backup-replays-a-keyframe.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
+- [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
 - [A viewer of a stopped layer passed over a keyframe](stopped-layer.md)
 - [A picture that stopped beside its sound raised no alert](stopped-picture-raises-no-alert.md)
 - [Lines of revocations that b88c99b obeyed were misread](stored-lines-misread.md)

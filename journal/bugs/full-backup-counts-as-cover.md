@@ -1,11 +1,15 @@
-# A full backup counts as cover
+# Sessions counted as covered that would not have outlived their edge
 
-State: open
+State: fixed
 
-Found by: a model tester of the fleet's state
+Found by: model testers of the fleet's state, of operating and of earlier leads
 
-The find is state-11 of f187c207. `status` said 100%, and 4 of 16 viewers migrated.
+The finds are state-11 of f187c207, and the counts in night-3, leads-6 and connect-1. `status` said 100%, and 4 of 16 viewers migrated.
 
-**Cause.** `leases.upkeep` ignores the backup's room.
+**Cause.** A session counted once a backup had its keys and there was an arbiter. That ignored the backup's room and feed, whether it reached the arbiters, and whether the client would select it.
 
-No fix has been tried. `TestKnownIssues/a-full-backup-counts-as-cover` is expected to fail.
+**Fix.** `backup/coverage.go` asks `lineup.takes`, as the choice of an heir does, and shares each backup's room out. Stock sessions that have only lower places left are counted apart.
+
+**Cost.** Each report and scrape looks over the edge's sessions once.
+
+**Test.** The schedules `cover-needs-room` and `cover-in-the-interim`.

@@ -7,16 +7,11 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 
 | Id | What happens |
 |---|---|
-| access-16 | One lost datagram at a stock Chromium viewer's start leaves it on UDP with no backups, so it goes dark when its edge dies or drains |
 | access-1 | One cut link makes doors list a live stream as absent, and refuse its timed messages as `not-live` |
 | access-2 | Doors that cannot call four edges fail `/readyz` and `/streams` while other edges seat everyone, and the player does not start |
-| access-3 | An edge that has lost a session during a pause confirms its ICE restart, and the viewer loses the session |
-| access-5 | An ICE restart while a backup edge restarts drops that backup for good, so a rolling restart ends the session |
-| access-6 | A narrower renewal takes a session's backups for good, even if a full token follows at once |
 | access-8 | A door that has not reached the fleet since its start answers 404 for live sessions |
 | access-9 | Viewers who wait for one broadcast use up the join credits, and empty edges refuse newcomers to a live one |
 | access-11 | `spillway publish` can exit before any goodbye has left, if its session's door is gone |
-| access-14 | An ICE restart that is sent again after a migration gets 204 and no credentials |
 | access-17 | `Watch` without `Wait` returns a dead door's connection error in place of the refusal |
 | access-15 | Five answers differ from docs/http.md |
 | cascade-2 | Streams that have ended stay listed as live, with no fault |
@@ -32,7 +27,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | cascade-12 | A killed node that had another list of voters goes on blocking keyframe requests |
 | cascade-8 | When the fleet falls to 8 streams or fewer, lists lack live streams for a moment |
 | crowd-7 | One of two relays dies or loses the origin, and a packager that records 100 streams of 6 Mbit/s loses seconds of pictures from many recordings |
-| crowd-10 | With 20 streams, a rolling restart of three edges, as the manual gives it, freezes viewers for seconds |
 | crowd-9 | With 20 streams, a rolling restart of two relays freezes viewers for 3 to 5 s |
 | crowd-1 | When its newest viewers cost more than the others, an overloaded edge also ends its oldest sessions, and then gives their room to the newest |
 | crowd-2 | A backup with a few viewers of a thick stream ends a quarter of a dead edge's thin sessions, although it has room for all |
@@ -56,51 +50,25 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | gateway-18 | `/readyz` is 200 at a gateway that can check no token |
 | gateway-19 | An SRT caller with `tlpktdrop=0` is refused without a line in the log |
 | history-25 | While viewers cannot reach one of three edges, doors send it 4 in 10 newcomers. Stock ones get neither video nor a reason |
-| history-1 | An edge that was cut from its viewers for 10 s never backs their sessions up again |
-| history-27 | After a cut of 3 s, sessions in the interim stay there with no backup, or are lost on their way back |
-| history-2 | After a cut of 4 s, sessions count as covered although their backup is void. A drain then loses them |
-| history-3 | A backup that cannot reach the viewers is given their sessions, and does not pass them on |
-| history-24 | Four nodes that are origin and edge do not survive the death of two |
-| history-4 | A drain gives sessions to a backup that has just fallen silent, although the other is healthy |
-| history-26 | In a plain rolling restart, requests about sessions that play get 404 |
 | history-7 | A sender that crashes is reported as `stopped` |
-| history-21 | An edge that was cut off 1.0 to 1.25 s ago grants sessions that get neither video nor a reason |
 | history-23 | For 4 s after a heal, a live stream is not listed, and posts to it get `not-live` |
 | history-22 | A session that migrates in a split also gets a line that says `edge-failed` |
 | history-8 | A door that has started, and has not met the fleet, says 404 for sessions that play |
-| history-9 | N5 |
 | history-10 | N11 |
 | history-11 | N12 |
 | history-12 | N13 |
 | history-13 | N16 |
 | history-14 | N17 |
 | history-15 | N27 |
-| history-16 | N31 |
 | history-17 | N32 |
 | history-18 | N33 |
 | history-19 | N34 |
-| leads-6 | With one idle link cut, `status` calls all viewers covered, and all go dark when their edge dies. |
-| leads-7 | A rolling restart of two edges ends the stock viewers who joined during its first step. |
 | leads-14 | After a sender's break of about 2 s, some stock hls.js players freeze for 13 to 25 s. |
 | leads-16 | A draining node takes a new ffmpeg sender and then closes it, so its stream is off the air. |
 | leads-17 | One large Opus packet ends a gateway's whole feed, with its video. |
 | leads-18 | The shipped Varnish rules refuse a good Bearer token. |
-| migrate-1 | One edge dies, and 37 to 52 of its 200 sessions are ended although a backup has about 200 free seats |
-| migrate-12 | Two edges' machines fail together, and the third passes 84 to 101 of 200 sessions on to a dead one |
-| migrate-17 | An edge that is back within 2 s never stands by again for 9 to 15 of 40 Pion listeners, and the next drain ends them |
 | migrate-16 | An interim edge sends the best layer into a link that does not carry it, so there is no video until the dead edge is back |
-| migrate-2 | An edge that has lost a session answers its ICE restart with 200, and the viewer goes dark |
-| migrate-3 | A session migrates to an edge that its URL does not name. It plays, but every request gets 404 |
-| migrate-4 | A viewer who takes only audio stays at an interim edge for good, without repairs, and fails when an idle edge does |
-| migrate-13 | A drain hands sessions to an edge that has been cut from its viewers for 14 s, and they stay there |
-| migrate-5 | In a plain rolling restart, live sessions answer 404 `no-session` |
-| migrate-6 | A killed edge is started again at once. `DELETE` gets 404, and the session plays on |
-| migrate-7 | A renewal with a narrower token and then a full one leaves the session without backups |
-| migrate-8 | An ICE restart while a backup restarts loses that backup for good |
-| migrate-14 | An ICE restart that is repeated after 5 s lists backups that no longer stand by |
-| migrate-15 | Hand-overs' skips add up on an idle line, whose video then does not play when its sender returns |
 | migrate-9 | A replaced session that migrates is not ended, and takes a second seat |
-| migrate-10 | An ICE restart that is repeated after a migration gets 204 and no credentials |
 | migrate-11 | A drain puts every viewer without transport-cc on the lowest layer for a group |
 | night-3 | After a finished rolling restart, one edge's death ends stock viewers that `status` calls covered |
 | night-4 | With the runbook's encoders, an origin's restart puts primary and standby on one origin, and nothing says so |
@@ -131,7 +99,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | state-9 | After an outage of the only origin, an end has the restart's time, or is never sent. |
 | state-10 | A webhook says that a stream has ended while its audio plays on. |
 | state-20 | After a pause of its first origin, a sender that crashes is reported as `stopped`. |
-| state-11 | `status` calls every viewer covered although the backups have no room. |
 | state-21 | After an edge's death, the session log lacks the first frame's time and many layer seconds. |
 | state-15 | While another origin is dead, `stream.ended` takes 30 s. |
 | state-22 | A second origin sends each event 15 s after the one before, so its delay grows. |
@@ -159,15 +126,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 - **Counts.** 4 of 4 (three drains, one kill). Controls 0 of 2.
 - **Cause.** `Edge.Condition` (`internal/edge/standby.go`) has one `Serving` bit for all streams, on which `lineup.takes` relies; after a death, succession goes by rank. Afterwards `viewer.fedWithin` is true through the other stream, and `seekMore` (`lack.go`) skips stock clients.
 - **Fix.** Have backups report the streams that they lack, and hand a session on to one that has them all.
-
-## ledger-2: an edge that is cut off with two relays keeps its sessions, without a feed
-
-- **Trigger.** 3 origins, 3 relays, 5 edges, no zones. One split parts e1, r2 and r3 from the rest. Viewers reach every edge.
-- **Expected.** The backups, which are fed and on the side of every origin, take over. **Got.** All 12 stock viewers stay dark at e1 for the remaining 12 s, with no alert or STUN 403.
-- **Promises.** P5, B5, MG3, MG7. The listed limit is "most of the arbiters"; this is half. Related to history-24, where nobody wins; here the unfed owner does. The manual's advice to give a zone to nodes that fail together should avoid it, if the split follows the zone (not tried).
-- **Counts.** 2 of 2, and once more with ten streams (20 of 20). First seen in campaign seed 7102. Controls (e1 with one relay) 0 of 2.
-- **Cause.** `seatPanel` (`backup/arbiters.go`) seats two origins and two relays. `Tally.Winner` (`lease/panel.go`) gives the owner a 2:2 tie. Relays vote although they reach no origin, and the winner cannot reach a backup to hand over.
-- **Fix.** Let origins decide ties, or have an unfed relay withhold its vote from the owner.
 
 ## connect-1
 

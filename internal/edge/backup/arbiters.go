@@ -10,7 +10,7 @@ import (
 // and because operators stop edges by the dozen. Other nodes only break ties. journal/session-ownership.md compares the choices.
 
 // A panel has at most maxVoters ordinary voters. With fewer than fewVoters, it also gets up to maxTieBreakers.
-const fewVoters, maxVoters, maxTieBreakers = 3, 4, lease.MaxPanel - 4
+const fewVoters, maxVoters, maxTieBreakers = 3, 5, 4
 
 // tier sorts nodes for a panel.
 type tier int
@@ -53,9 +53,33 @@ func (m Member) failsWith(edge, other Member) bool {
 	return m.Machine == edge.Machine && m.Machine != other.Machine || m.Zone == edge.Zone && m.Zone != other.Zone
 }
 
-// chooseArbiters returns the panel for a pact with a backup. It is empty if every other node could fail together with the backup
-// while the owner still has a feed. Such a backup can be handed sessions, but takes none by itself.
+// chooseArbiters returns the panel for a pact with a backup. It leaves out the nodes that the backup cannot call, if only that lets the backup win.
 func (s *Service) chooseArbiters(backup *peer) []Arbiter {
+	panel := s.panelWithout(backup, nil)
+	if !backup.couldWin(panel) {
+		if heard := s.panelWithout(backup, backup.unheard); backup.couldWin(heard) {
+			return heard
+		}
+	}
+	return panel
+}
+
+// couldWin reports whether the peer would win a pact as its backup, with the votes of all the arbiters that it can call.
+func (p *peer) couldWin(arbiters []Arbiter) bool {
+	pact := lease.Pact{Owner: 1, Backup: 2}
+	var panel lease.Panel
+	var votes lease.Tally
+	for i, a := range arbiters {
+		if panel[i] = a.Voter; !slices.Contains(p.unheard, a.Node) {
+			votes[i] = pact.Backup
+		}
+	}
+	return votes.Winner(&panel, pact) == pact.Backup
+}
+
+// panelWithout returns a panel that has none of the named nodes. It is empty if every other node could fail together with the backup
+// while the owner still has a feed. Such a backup can be handed sessions, but takes none by itself.
+func (s *Service) panelWithout(backup *peer, names []string) []Arbiter {
 	self := s.config.Self
 	var apart, withOwner, withBackup []*peer
 	origins := rank(self.Origin) + rank(backup.member.Origin)
@@ -66,6 +90,7 @@ func (s *Service) chooseArbiters(backup *peer) []Arbiter {
 		}
 		origins += rank(p.member.Origin)
 		switch {
+		case slices.Contains(names, p.name):
 		case p.member.failsWith(backup.member, self):
 			withBackup = append(withBackup, p)
 			continue
@@ -91,12 +116,15 @@ func seatPanel(nodes []*peer, origins int) (panel []Arbiter) {
 	for _, p := range nodes {
 		byTier[p.member.tier()] = append(byTier[p.member.tier()], p)
 	}
+	allOrigins, allRelays := byTier[originTier], byTier[relayTier]
 	var voters []*peer
 	for range maxVoters {
 		voters = slices.Concat(voters, take(&byTier[originTier], 1), take(&byTier[relayTier], 1))
 	}
 	tieBreakers := byTier[otherTier]
 	switch {
+	case len(allOrigins) == 2 && len(allRelays) >= 2: // relays alone must not keep the sessions at an edge that has no feed
+		voters, tieBreakers = allOrigins, allRelays[:2]
 	case len(voters) >= fewVoters, len(voters) == 1 && voters[0].member.Origin && origins == 1:
 		tieBreakers = nil
 	case len(voters) == 1: // the fleet can do without that node, so the owner must be able to

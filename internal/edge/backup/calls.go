@@ -231,7 +231,7 @@ func (p *peer) answered(c *call, reply *Reply) {
 		p.ended, p.transfers = nil, nil // they were for its predecessor
 	}
 	p.health, p.process, p.condition, p.answeredAt, p.lastRead = up, reply.Process, reply.Condition, c.at, c.request.Serial
-	if reply.Candidates != nil {
+	if p.unheard = reply.Unheard; reply.Candidates != nil {
 		p.candidates = reply.Candidates
 	}
 	take(&p.transfers, len(c.request.Transfers))

@@ -90,7 +90,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 	}
 	for _, o := range s.owners {
 		if o.side.State() == lease.Open {
-			o.panel.keepInTouch()
+			o.reviewArbiters()
 		}
 	}
 	for _, p := range s.peers {

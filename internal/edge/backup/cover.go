@@ -197,7 +197,6 @@ func (c *Cover) Dismiss() {
 	if owned := l.session.Swap(nil); owned != nil {
 		l.service.tasks.Put(func() { l.service.dismiss(owned) })
 		c.upkeepAt = 0
-		l.setCovered(false)
 	}
 }
 
@@ -214,5 +213,4 @@ func (c *Cover) Close() {
 	for r := range lease.Rank(lease.MaxBackups) {
 		l.unbind(r)
 	}
-	l.setCovered(false)
 }

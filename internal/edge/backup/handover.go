@@ -31,7 +31,7 @@ func (c *Cover) Outlook() Outlook {
 	}
 	l := owned.lineup.Load()
 	_, taker, ok := l.taker()
-	switch interim := taker < max(l.Owner, l.Selected); {
+	switch interim := !l.mayStayAt(taker); {
 	case !ok || interim && !l.Stock:
 		return NoTaker
 	case l.peers[taker].ample.Load() <= 0:

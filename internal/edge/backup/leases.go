@@ -54,20 +54,24 @@ func (l *leases) upkeep(now mono.Time, conn Conn, session Session) mono.Time {
 		owned.noteViewer(conn.Path().Peer)
 		next = now.Add(l.enrol(now, owned, conn.Counts().Packets))
 	}
-	covered := false
+	l.covered = false
 	for r, b := range l.bonds {
+		var leased *bond
 		if l.budget.Leasing(lease.Rank(r)) {
 			lineup := b.session.lineup.Load()
-			reached := lineup.Places[b.place].Paths != nil
-			if covered = covered || reached && l.keyed[r] == b && len(b.pact.arbiters) > 0; !reached {
+			if lineup.Places[b.place].Paths == nil {
 				next = min(next, now.Add(upkeepInterval))
+			} else if l.keyed[r] == b {
+				leased, l.covered = b, l.covered || b.pact.winnable.Load()
 			}
 			if b.told != lineup {
 				l.staleAt = min(l.staleAt, now.Add(lineupDelay))
 			}
 		}
+		if owned != nil {
+			owned.leased[r].Store(leased)
+		}
 	}
-	l.setCovered(covered)
 	if now >= l.staleAt || conn.Counts().Packets >= l.budget.DueAt(now.Sub(l.askedAt)) {
 		l.askedAt, l.staleAt = now, now.Add(refreshInterval)
 		l.ask(conn, session, nil)
@@ -153,13 +157,6 @@ func (l *leases) unbind(r lease.Rank) {
 		b.pact.sessions[r].Add(-1)
 		b.pact.mail.Put(ask{bond: b})
 		l.bonds[r] = nil
-	}
-}
-
-func (l *leases) setCovered(covered bool) {
-	if covered != l.covered {
-		l.service.covered.Add(int64(rank(covered) - rank(l.covered)))
-		l.covered = covered
 	}
 }
 

@@ -46,6 +46,7 @@ type Reply struct {
 	Contested  bool                  `codec:",omitempty"` // it has claimed the renewed pact, so some votes are used up
 	Spent      []HoldID              `codec:",omitempty"` // under which it will never take a session over
 	Reached    []Reached             `codec:",omitempty"`
+	Unheard    []string              `codec:",omitempty"` // the arbiters of its pacts with the caller, past or present, that it cannot call
 }
 
 // Reached tells an owner where a backup has heard a session's viewer.

@@ -27,4 +27,7 @@ func (o *owner) admit(request *Request) bool {
 func (o *owner) tell(reply *Reply) {
 	o.told = news{take(&o.spent, maxNews), take(&o.reached, maxNews)}
 	reply.Spent, reply.Reached = append(reply.Spent, o.told.spent...), o.told.reached
+	for _, p := range o.unheard {
+		reply.Unheard = append(reply.Unheard, p.name)
+	}
 }

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -30,9 +31,10 @@ const (
 
 // owner is an edge whose sessions this one backs up. It is kept for good, so that a pact which has ended is never opened again.
 type owner struct {
-	node  string
-	side  lease.Backup
-	panel *panel // of the latest pact
+	node    string
+	side    lease.Backup
+	panel   *panel  // of the latest pact
+	unheard []*peer // the arbiters of this pact and earlier ones whose latest calls have failed
 
 	news          // that it has yet to be told
 	told   news   // in the latest reply, which it may not have read
@@ -132,4 +134,18 @@ func (s *Service) canCarry(pact lease.Pact) bool {
 	}
 	condition := s.edge.Condition()
 	return condition.Serving && condition.AtOnce >= max(first, second)
+}
+
+// reviewArbiters keeps in touch with an owner's arbiters, and notes those that do not answer. The owner may take
+// such a node off the panel, and must learn when it can have it back.
+func (o *owner) reviewArbiters() {
+	for _, p := range o.panel.peers {
+		if !slices.Contains(o.unheard, p) {
+			o.unheard = append(o.unheard, p)
+		}
+	}
+	o.unheard = slices.DeleteFunc(o.unheard, func(p *peer) bool {
+		p.need()
+		return p.health != down || !p.listed && !slices.Contains(o.panel.peers, p)
+	})
 }

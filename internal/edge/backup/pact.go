@@ -35,6 +35,7 @@ type pact struct {
 	successions sync.Map                       // packed, by the second pact
 	mail        mailbox.Box[ask]
 	hurried     atomic.Bool   // a keyframe waits for the next renewal
+	winnable    atomic.Bool   // the backup reaches enough of the arbiters
 	closed      chan struct{} // once until shows who has won
 
 	panel     *panel
@@ -137,20 +138,21 @@ func (p *peer) openPact(now mono.Time) {
 	}
 }
 
-// reviewPact ends an open pact if its sessions would then get a larger panel.
+// reviewPact ends an open pact if its sessions would then get a better panel.
 func (p *peer) reviewPact(now mono.Time) {
 	t := p.pact
 	if t == nil {
 		return
 	}
 	t.panel.keepInTouch()
-	if now.Sub(t.openedAt) >= leastPactAge && strength(p.service.chooseArbiters(p)) > strength(t.arbiters) {
+	if now.Sub(t.openedAt) >= leastPactAge && p.strength(p.service.chooseArbiters(p)) > p.strength(t.arbiters) {
 		t.ending = true
 	}
 }
 
-// strength orders panels by their ordinary voters, and then by their tie-breakers.
-func strength(arbiters []Arbiter) (n int) {
+// strength orders panels by whether the backup could win them, then by their ordinary voters, and then by their tie-breakers.
+func (p *peer) strength(arbiters []Arbiter) int {
+	n := rank(p.couldWin(arbiters)) * (1 + lease.MaxPanel) * (1 + lease.MaxPanel)
 	for _, a := range arbiters {
 		n += 1 + lease.MaxPanel*rank(!a.Voter.BreaksTies)
 	}

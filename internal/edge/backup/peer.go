@@ -45,6 +45,7 @@ type peer struct {
 	health     health
 	process    lease.Process
 	condition  Condition
+	unheard    []string              // the arbiters that it cannot call
 	candidates []transport.Candidate // the latest that it has told of, which outlast its process
 	roundTrip  time.Duration         // the shortest so far
 	failedAt   mono.Time             // when this edge last won a pact from it. It must answer a later call before the next
@@ -95,6 +96,7 @@ func (p *peer) mayBackUp(now mono.Time) bool {
 func (p *peer) publish(now mono.Time) {
 	view := peerView{process: p.process, usable: p.mayBackUp(now), serving: p.condition.Serving, far: p.process != 0 && p.roundTrip > nearRoundTrip}
 	if t := p.pact; t != nil {
+		t.winnable.Store(p.couldWin(t.arbiters))
 		if t.until.Store(int64(p.side.SendUntil())); !t.ending && p.side.State() == lease.Open {
 			view.pact = t
 		}

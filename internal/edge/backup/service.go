@@ -45,7 +45,7 @@ type Service struct {
 	wake   chan struct{}
 	tasks  mailbox.Box[func()] // from shards, to be run under the lock
 
-	covered, takenOver, handedOver atomic.Int64
+	takenOver, handedOver atomic.Int64
 
 	mu       sync.Mutex
 	clock    runningClock
@@ -189,11 +189,13 @@ func (s *Service) Idle() bool {
 
 // Stats describe an edge's migrations. Counts run from its start.
 type Stats struct {
-	Covered               int // sessions that a backup could take over now
+	Covered               int // sessions that a backup could take over now, and keep
+	CoveredInInterim      int // others, which a backup could serve until an edge that their clients have selected is back
 	TakenOver, HandedOver int
 }
 
 // Stats returns the edge's figures.
 func (s *Service) Stats() Stats {
-	return Stats{int(s.covered.Load()), int(s.takenOver.Load()), int(s.handedOver.Load())}
+	lasting, interim := s.countCovered()
+	return Stats{lasting, interim, int(s.takenOver.Load()), int(s.handedOver.Load())}
 }

@@ -14,13 +14,14 @@ import (
 // session is the Service's record of a session that this edge owns. An ICE restart replaces it.
 type session struct {
 	description *Description
-	lineup      atomic.Pointer[lineup]         // the Service writes it
-	viewer      atomic.Pointer[netip.AddrPort] // where this edge reaches it; the session's shard writes it
-	recalls     []recalls                      // by place
-	introducing int                            // how many introductions are under way
-	dismissed   bool                           // its backups are no longer needed
-	counted     backupPair                     // the backups in whose counts it is
-	gone        bool                           // it has ended, or left this edge
+	lineup      atomic.Pointer[lineup]                 // the Service writes it
+	viewer      atomic.Pointer[netip.AddrPort]         // where this edge reaches it; the session's shard writes it
+	leased      [lease.MaxBackups]atomic.Pointer[bond] // those whose backups have the keys and a path; likewise
+	recalls     []recalls                              // by place
+	introducing int                                    // how many introductions are under way
+	dismissed   bool                                   // its backups are no longer needed
+	counted     backupPair                             // the backups in whose counts it is
+	gone        bool                                   // it has ended, or left this edge
 }
 
 // lineup is a Lineup with its peers. It is replaced, never changed.
@@ -95,6 +96,9 @@ func (l *lineup) mayReach(place int) bool {
 	const firstNewsWithin = 1500 * time.Millisecond
 	return l.Places[place].Paths != nil || mono.Now().Sub(l.since) < firstNewsWithin
 }
+
+// mayStayAt reports whether every client would select the edge at a place.
+func (l *lineup) mayStayAt(place int) bool { return place >= max(l.Owner, l.Selected) }
 
 func (l *lineup) interim() bool { return l.Owner < l.Selected }
 

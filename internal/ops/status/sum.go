@@ -69,6 +69,7 @@ func (a *Audience) add(b Audience) {
 	a.Leaving += b.Leaving
 	a.Seats += b.Seats
 	a.Covered += b.Covered
+	a.CoveredInInterim += b.CoveredInInterim
 	a.Frozen += b.Frozen
 	a.TooThin += b.TooThin
 	a.ViewerRepairs += b.ViewerRepairs

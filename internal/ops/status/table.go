@@ -32,8 +32,11 @@ func (f Fleet) writeTotals(w io.Writer) {
 	fmt.Fprintf(w, "Nodes:\t%d\n", len(f.Nodes))
 	f.writeReleases(w)
 	fmt.Fprintf(w, "Viewers:\t%d of %d seats in service\n", t.Viewers, t.Seats)
-	if t.Covered > 0 {
-		fmt.Fprintf(w, "Covered by a backup:\t%d (%d%%)\n", t.Covered, 100*t.Covered/max(t.Viewers, t.Covered))
+	if t.Covered+t.CoveredInInterim > 0 {
+		fmt.Fprintf(w, "Covered by a backup:\t%d (%d%%)\n", t.Covered, 100*t.Covered/max(t.Viewers, t.Covered+t.CoveredInInterim))
+	}
+	if t.CoveredInInterim > 0 {
+		fmt.Fprintf(w, "Covered in the interim:\t%d more, if a dead edge is back within 15 s\n", t.CoveredInInterim)
 	}
 	f.writeCapacity(w)
 	fmt.Fprintf(w, "In trouble:\t%d frozen, %d on links too thin for the lowest layers\n", t.Frozen, t.TooThin)

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"context"
+	"time"
+
+	"spillway.example/spillway/internal/node"
+	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/internal/sim/simnet"
+)
+
+// These schedules check that a session which counts as covered outlives its edge, and that a panel elects a backup where it can.
+
+func init() {
+	schedules["cover-needs-room"] = schedule{bothEdgesAreFull, 3}
+	schedules["cover-in-the-interim"] = schedule{onlyALowerEdgeIsLeft, 2}
+	schedules["cover-past-an-unheard-arbiter"] = schedule{backupIsCutFromAnArbiter, 4}
+	schedules["cover-against-relays"] = schedule{edgeIsCutOffWithTwoRelays, 6}
+	addKnownIssue("half-of-the-fleet-dies", twoOfFourNodesDie, `died with half of the fleet`)
+}
+
+func (w *world) totals() status.Audience {
+	return must(w.operator(w.origins[0]).Fleet(context.Background())).Totals
+}
+
+// bothEdgesAreFull compares the count of covered sessions with those that outlive their edge.
+func bothEdgesAreFull(w *world) {
+	seats := between(w, 12, 24)
+	w.startMigrating(2, func(l *layout) { l.seats = seats })
+	crowd := w.seatOn(w.edges[0], seats)
+	w.seatOn(w.edges[1], seats)
+	covered := w.totals().Covered
+	w.kill(w.edges[0])
+	time.Sleep(resumeWithin)
+	if survived := len(crowd.watchingAt(now())); covered != 2*survived {
+		w.failf("%d sessions counted as covered, and %d of one edge's went on", covered, survived)
+	}
+}
+
+// onlyALowerEdgeIsLeft restarts an edge, so that its viewers end up at the highest that they know.
+func onlyALowerEdgeIsLeft(w *world) {
+	w.startMigrating(2)
+	crowd := w.seatOn(w.edges[0], 4)
+	w.drain(w.edges[0])()
+	time.Sleep(resumeWithin)
+	if totals := w.totals(); totals.Covered != 0 || totals.CoveredInInterim != len(crowd) {
+		w.failf("%d sessions count as covered, and %d in the interim", totals.Covered, totals.CoveredInInterim)
+	}
+}
+
+// backupIsCutFromAnArbiter cuts a link that carries no media.
+func backupIsCutFromAnArbiter(w *world) {
+	w.startMigrating(2, func(l *layout) { l.origins, l.relays, l.senderQuery = 2, 0, "?origin=origin-1" })
+	crowd := w.seatOn(w.edges[0], 4)
+	a, b := w.edges[1].machine, w.origins[1].machine
+	w.network.Lost = func(from, to *simnet.Machine) bool { return from == a && to == b || from == b && to == a }
+	time.Sleep(between(w, 5*time.Second, 30*time.Second))
+	if covered := w.totals().Covered; covered != len(crowd) {
+		w.failf("%d of %d sessions are covered", covered, len(crowd))
+	}
+	began := now()
+	w.kill(w.edges[0])
+	time.Sleep(resumeWithin)
+	w.expectGaps(crowd, began, videoGap, audioGap)
+}
+
+// edgeIsCutOffWithTwoRelays leaves an edge only those, while its backups have every origin.
+func edgeIsCutOffWithTwoRelays(w *world) {
+	w.startMigrating(3, func(l *layout) { l.origins, l.relays = between(w, 2, 3), between(w, 2, 3) })
+	crowd := w.seatOn(w.edges[0], 4)
+	began := now()
+	w.divide([]*server{w.edges[0], w.relays[0], w.relays[1]})
+	time.Sleep(2 * resumeWithin)
+	w.expectGaps(crowd, began, resumeWithin, resumeWithin)
+}
+
+// twoOfFourNodesDie kills half of a fleet in which each edge is an origin too.
+func twoOfFourNodesDie(w *world) {
+	w.configure = func(s *server, config *node.Config) {
+		if s.role == "edge" {
+			config.Role = []string{"origin", "edge"}
+		}
+	}
+	w.startMigrating(3, func(l *layout) { l.origins, l.relays, l.senderQuery = 1, 0, "?origin=origin-1" })
+	crowd := w.seatOn(w.edges[0], 4)
+	w.kill(w.edges[0])
+	w.kill(w.edges[1])
+	time.Sleep(resumeWithin)
+	w.expect(crowd, 0, "died with half of the fleet", func(v *watcher) bool { return !v.watchesAt(now()) })
+}
