@@ -13,12 +13,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Viewers are being refused as {{ $labels.reason }}."
+      # An edge of 0.7.0 exports only its seats.
       - alert: SpillwaySeatsRunningOut
-        expr: sum(spillway_viewers) / sum(spillway_seats and on (instance) spillway_state{state="ready"} == 1) > 0.85
+        expr: sum(spillway_viewers) / sum((spillway_room or spillway_seats) and on (instance) spillway_state{state="ready"} == 1) > 0.85
         for: 1m
         labels: {severity: warn}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the seats are taken. Add edges."
+          summary: "{{ $value | humanizePercentage }} of the room for newcomers is taken. Add edges."
       # The counts keep one bad link in a rehearsal from paging anybody. Viewers thaw together at
       # each keyframe, so one scrape may see none.
       - alert: SpillwayViewersFrozen
@@ -79,6 +80,14 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.stream }} had a standby sender, and has none now."
+      - alert: SpillwayStandbySharesOrigin
+        expr: >
+          spillway_standby_senders > 0 and on (instance, stream) spillway_sender_on_air == 1
+          and on (stream) count by (stream) (spillway_standby_senders > 0) == 1 and on () count(spillway_senders) > 1
+        for: 30s
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} has both the sender and the standby of {{ $labels.stream }}."
       - alert: SpillwaySenderSetting
         expr: spillway_sender_warnings > 0
         for: 15s
@@ -130,6 +139,11 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} has not learnt who is revoked, or cannot keep that on disk. See spillway status."
+      - alert: SpillwayCertificateBad
+        expr: spillway_certificate_bad == 1
+        labels: {severity: warn}
+        annotations:
+          summary: "Clients reject the certificate of {{ $labels.instance }}. See spillway status."
       - alert: SpillwayWebhooksFailing
         expr: spillway_webhooks_pending > 0 and increase(spillway_webhook_failures_total[2m]) > 0
         for: 1m

@@ -67,6 +67,37 @@ tests:
           - exp_labels: {severity: page, stream: cup/cam1}
             exp_annotations: {summary: "The picture of cup/cam1 has stopped, while its sound goes on."}
 
+  - name: a fleet with a reserve runs out of room before it runs out of seats
+    interval: 5s
+    input_series:
+      - {series: 'spillway_state{instance="edge", state="ready"}', values: 1x40}
+      - {series: 'spillway_seats{instance="edge"}', values: 60x40}
+      - {series: 'spillway_room{instance="edge"}', values: 40x40}
+      - {series: 'spillway_viewers{instance="edge"}', values: 36x40}
+    alert_rule_test:
+      - alertname: SpillwaySeatsRunningOut
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: warn}
+            exp_annotations: {summary: "90% of the room for newcomers is taken. Add edges."}
+
+  - name: a standby beside its primary is named, and one at another origin is not
+    interval: 5s
+    input_series:
+      - {series: 'spillway_senders{instance="a"}', values: 3x40}
+      - {series: 'spillway_senders{instance="b"}', values: 1x40}
+      - {series: 'spillway_sender_on_air{instance="a", stream="cup/game"}', values: 1x40}
+      - {series: 'spillway_standby_senders{instance="a", stream="cup/game"}', values: 1x40}
+      - {series: 'spillway_sender_on_air{instance="a", stream="cup/cam1"}', values: 1x40}
+      - {series: 'spillway_standby_senders{instance="a", stream="cup/cam1"}', values: 0x40}
+      - {series: 'spillway_standby_senders{instance="b", stream="cup/cam1"}', values: 1x40}
+    alert_rule_test:
+      - alertname: SpillwayStandbySharesOrigin
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a, stream: cup/game}
+            exp_annotations: {summary: "a has both the sender and the standby of cup/game."}
+
   - name: a standby that goes is missed, unless its stream never had one
     interval: 5s
     input_series:

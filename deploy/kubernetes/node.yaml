@@ -3,7 +3,7 @@ apiVersion: apps/v1
 kind: DaemonSet
 metadata: {name: any}
 spec:
-  minReadySeconds: 10 # in a rolling update, viewers get new backups and senders reconnect before the next node goes
+  minReadySeconds: 45 # in a rolling update, viewers get new backups and senders reconnect before the next node goes; ffmpeg needs 30 s
   template:
     spec:
       # Media goes straight to each machine, and must not pass a NAT or a Service.
@@ -25,7 +25,12 @@ spec:
           ports:
             - {name: admin, containerPort: 8081}
             - {name: gossip, containerPort: 7946}
-          readinessProbe: {httpGet: {path: /readyz, port: admin}, periodSeconds: 2}
+          # With ?balancer a door passes while every origin is down, so that the doors' Service can tell viewers why.
+          readinessProbe:
+            httpGet:
+              path: /readyz?balancer
+              port: admin
+            periodSeconds: 2
           livenessProbe: {httpGet: {path: /healthz, port: admin}, timeoutSeconds: 5, failureThreshold: 6}
           # A limit on the processor would pause the node ten times a second, so it has none.
           resources: {requests: {cpu: "1", memory: 1Gi}}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"math"
+	"sort"
 
 	"spillway.example/spillway/internal/control/signal"
 )
@@ -10,6 +11,9 @@ var errKeptForFailover = signal.RefuseFull(signal.Reserve, "the room that is lef
 
 // SetReserve has the edge keep a share of all its room for viewers who fail over.
 func (e *Edge) SetReserve(share float64) { e.reserve.Store(math.Float64bits(share)) }
+
+// Room returns the number of viewers at which newcomers are refused, under the tightest limit that the edge knows of.
+func (e *Edge) Room() int { return sort.Search(e.Load().Seats, e.inReserve) }
 
 // inReserve reports whether a newcomer who came after so many viewers would take room that is kept.
 func (e *Edge) inReserve(viewers int) bool {

@@ -198,7 +198,7 @@ func (n *Node) serve() error {
 	})
 	operators := admin.New(admin.Config{
 		Peers: n.peers(), Collector: n.collector, Revocations: n.revocations, Loopback: p.admin.Addr().IsLoopback(), Tokens: tokens,
-		State: n.state, Stuck: n.stuck, Report: n.report, Drain: func() { n.Drain() }, Metrics: metrics{n},
+		State: n.state, InService: n.inService, Stuck: n.stuck, Report: n.report, Drain: func() { n.Drain() }, Metrics: metrics{n},
 	})
 	n.run(func() error { return n.calls.Serve(n.listeners.calls) }, n.calls.Close)
 	n.serveAdmin(operators)

@@ -1,14 +1,24 @@
 package node
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"math/big"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/sim/virtual"
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/senders"
 )
 
 func TestADoorThatAcceptsNoTokenIsNotReadyAndSaysWhyToAScrape(t *testing.T) {
@@ -50,5 +60,82 @@ func TestADrainWarnsOfAnotherEdgesLimitOnPackets(t *testing.T) {
 		if fleet := c.survey(origin); len(fleet.DrainRisks("wide")) == 0 || fleet.SurvivedDeaths > 0 || len(fleet.DrainRisks("narrow")) > 0 {
 			t.Errorf("the risks are %q, and %d deaths are survived, in %+v", fleet.DrainRisks("wide"), fleet.SurvivedDeaths, fleet.Nodes)
 		}
+	})
+}
+
+func TestADoorStaysInServiceWhileTheFleetHasNoOrigin(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		origin, edge, door := c.add("origin", "origin"), c.add("edge", "edge"), c.add("door", "door")
+		probe := func(path string) int { return c.do(http.MethodGet, door.adminURL()+path, "").status }
+		origin.Close()
+		if time.Sleep(ample); probe("/readyz") != http.StatusServiceUnavailable || probe("/readyz?balancer") != http.StatusOK {
+			t.Errorf("without an origin, the probes get %d and %d", probe("/readyz"), probe("/readyz?balancer"))
+		}
+		edge.Close()
+		if time.Sleep(ample); probe("/readyz?balancer") != http.StatusServiceUnavailable {
+			t.Error("a door that reaches nobody is in service")
+		}
+	})
+}
+
+func TestStatusWarnsOfAStandbyAtItsPrimarysOrigin(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		one := c.add("one", "origin,edge")
+		c.publishWithPriority(one, 2)
+		c.publishWithPriority(one, 1)
+		warns := func() bool { return strings.Contains(fmt.Sprint(c.survey(one).Nodes), "the standby of cup/game") }
+		if time.Sleep(5 * time.Second); warns() {
+			t.Error("it warns although there is no other origin")
+		}
+		c.add("two", "origin")
+		c.eventually("it warns", warns)
+	})
+}
+
+func (c *cluster) publishWithPriority(door *Node, priority int) {
+	sender := testkit.Must(senders.Start(c.Context(),
+		senders.Options{Doors: []string{door.self.URL}, Broadcast: "cup", Token: c.token(token.Publish, "cup")},
+		senders.Config{Stream: "game", Priority: &priority, FrameRate: 15, Layers: []senders.Layer{{Rate: 100 * link.Kbit}}, Keyframes: senders.Keyframes{Every: time.Second}}))
+	c.Cleanup(sender.Close)
+}
+
+func TestAnEdgesRoomLeavesOutItsReserve(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		reserving := func(c *Config) { c.Seats, c.ReserveEdges = 8, 1 }
+		origin, one, two := c.add("origin", "origin"), c.add("one", "edge", reserving), c.add("two", "edge", reserving)
+		c.publish(origin, "game", 0)
+		time.Sleep(5 * time.Second)
+		for _, edge := range []*Node{one, two} {
+			c.wantLines(c.do(http.MethodGet, edge.adminURL()+"/metrics", "").body, "spillway_room 5", "spillway_seats 8")
+			for range 5 {
+				c.watch(origin, "/whep/cup/game?edge="+edge.plan.Name)
+			}
+		}
+		c.expect(c.offer(origin, "/whep/cup/game"), http.StatusServiceUnavailable, signal.Full)
+	})
+}
+
+func TestANodeWarnsOfAnAddressAtWhichClientsFail(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, pair := newCluster(t), filepath.Join(t.TempDir(), "tls.pem")
+		public, private, _ := ed25519.GenerateKey(nil)
+		leaf := &x509.Certificate{SerialNumber: big.NewInt(1), DNSNames: []string{"other.example"}, NotAfter: time.Now().Add(time.Minute)}
+		c.write(pair, string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: testkit.Must(x509.CreateCertificate(rand.Reader, leaf, leaf, public, private))}))+
+			string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: testkit.Must(x509.MarshalPKCS8PrivateKey(private))})))
+		balanced := func(c *Config) { c.URL = "https://live.example" }
+		door := c.add("door", "origin,edge", balanced, func(c *Config) { c.TLSCert, c.TLSKey = pair, pair })
+		c.wantLines(fmt.Sprint(c.add("packager", "packager", balanced).report().Warnings), "give --hls-url")
+		if warnings := fmt.Sprint(door.report().Warnings); !strings.Contains(warnings, "does not name live.example") || strings.Contains(warnings, "valid only") {
+			t.Errorf("it warns %s", warnings)
+		}
+		time.Sleep(time.Minute)
+		c.wantLines(fmt.Sprint(door.report().Warnings), "valid only")
 	})
 }

@@ -47,6 +47,7 @@ func (n *Node) report() status.Node {
 	report.Warnings = append(report.Warnings, n.votingWarnings()...)
 	report.Warnings = append(report.Warnings, n.recordingWarnings()...)
 	report.Warnings = append(report.Warnings, slices.Concat(n.sessionLog.warnings(), n.revocationWarnings(), n.webhookWarnings())...)
+	report.Warnings = slices.Concat(report.Warnings, n.certificateWarnings(), n.hlsAddressWarnings())
 	report.Revocations = n.describeRevocations()
 	for _, file := range n.files {
 		if warning := file.warning(); warning != "" {

@@ -93,6 +93,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)
 - [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)
 - [Both of a gateway's sessions end up at one origin](a-gateways-sessions-share-an-origin.md)
@@ -101,7 +102,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
+- [A voter does not know its own host name](a-voter-does-not-know-its-name.md)
+- [The admin commands fail inside a pod](admin-address-in-brackets.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
+- [A Kubernetes update takes the standby's origin too soon](an-update-outruns-ffmpeg.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
@@ -121,6 +125,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
 - [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
 - [Behind a deep queue, catching up kept the fleet dark](catching-up-fills-a-queue.md)
+- [A certificate that no client accepts gets no warning](certificates-that-clients-reject.md)
 - [A good chain was refused, and a cut one taken](chain-misjudged.md)
 - [A change of layer asked for a keyframe that it could not use](change-asks-too-near-a-keyframe.md)
 - [`check` gave a run faults that it never had](check-invents-faults.md)
@@ -190,6 +195,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
+- [Players are sent to a balancer that has no HLS](hls-is-listed-at-the-balancer.md)
 - [A stock HLS player never starts, for one stream in about fifteen](hls-loses-its-first-group-to-rounding.md)
 - [Among dead doors, a client asked its own address once in 21 s](home-asked-too-rarely.md)
 - [Idle HTTP/2 connections took four times the bound on memory](http2-memory.md)
@@ -253,6 +259,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge's viewers get no backups in its first half second](new-edge-has-no-backups.md)
 - [A new relay had nothing from before its fetch](new-relay-lacked-earlier-chunks.md)
 - [Beside a silent machine, a page whose stream had ended never found the next](next-stream-never-found.md)
+- [`SpillwaySeatsRunningOut` cannot fire with a reserve](no-alert-with-a-reserve.md)
 - [A newcomer in a split fleet was told of no door on the other side](no-door-across-a-split.md)
 - [Behind haproxy, nobody reached a door while none was ready](no-door-is-ready.md)
 - [Packets arrived, no frame came of them, and the sender stayed on air](no-frames.md)
@@ -342,6 +349,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An origin closed healthy senders when its children changed](sent-away-on-a-guess.md)
 - [Clients were sent back to nodes that they could not reach](sent-back-to-unreachable-node.md)
 - [Two sessions can carry the same pictures in a drain across a split](sessions-overlap-across-a-split.md)
+- [An address from 100.64.0.0/10 counts as public](shared-space-counts-as-public.md)
 - [The publish page sent a small window at half its size](shared-window-at-half-size.md)
 - [A machine that was shut down in good order left the fleet "cut in two"](shutdown-taken-for-a-split.md)
 - [Viewers of slow slides took 6 s to fail over](slides-fail-over-late.md)
@@ -362,6 +370,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Keyframes went out with the parameter sets of another size](stale-parameter-sets.md)
 - [The wrong nodes were blamed for an old list](stale-revocations.md)
 - [A stalled sender that published again repeated pictures](stalled-sender-returns.md)
+- [A standby shares its primary's origin, and nothing says so](standby-beside-its-primary.md)
 - [A standby at the primary's origin had no metrics, and paged as it took over](standby-in-the-primarys-series.md)
 - [A primary and its standby ended up on one origin](standby-on-one-origin.md)
 - [A backup whose feed was far behind replayed an old keyframe](starved-backup-replays-a-keyframe.md)
@@ -376,6 +385,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
 - [The chart shows viewers while there are none](the-chart-shows-absent-viewers.md)
+- [On Kubernetes, viewers get no reason while every origin is down](the-service-has-no-doors.md)
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)

@@ -71,17 +71,7 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | migrate-9 | A replaced session that migrates is not ended, and takes a second seat |
 | migrate-11 | A drain puts every viewer without transport-cc on the lowest layer for a group |
 | night-3 | After a finished rolling restart, one edge's death ends stock viewers that `status` calls covered |
-| night-4 | With the runbook's encoders, an origin's restart puts primary and standby on one origin, and nothing says so |
-| night-6 | With one of two balancers lost, the Go client and the gateway need over 15 s to connect |
-| night-7 | With host names in `--join` and Debian's usual `/etc/hosts`, three ready nodes refuse every token |
-| night-8 | A Kubernetes update takes the standby's origin before ffmpeg has returned from the primary's |
 | night-9 | An edge whose media port is closed leaves newcomers dark, with no alert and no warning |
-| night-10 | A packager in the runbook's fleet sends players to the balancer, which has no HLS |
-| night-11 | On Kubernetes, viewers are not told why while every origin is down |
-| night-12 | With `--reserve-edges 1`, `SpillwaySeatsRunningOut` cannot fire in the runbook's fleet |
-| night-13 | An expired certificate, or one for another host, gets no warning |
-| night-14 | An address from 100.64.0.0/10 silences the warning about private addresses |
-| night-15 | The manifests' `SPILLWAY_ADMIN` breaks the admin commands inside a pod |
 | packager-13 | The replay of a stream from the publish page never starts |
 | packager-12 | A sender without audio makes the replay hang or skip, or never start |
 | packager-5 | Stock HLS players freeze when a standby has fewer layers, or a layer or the audio stops |

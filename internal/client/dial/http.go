@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -30,6 +31,9 @@ func DefaultClient() *http.Client {
 		transport.IdleConnTimeout = 10 * time.Second // before a door closes it
 		transport.HTTP2 = cmp.Or(transport.HTTP2, new(http.HTTP2Config))
 		transport.HTTP2.SendPingTimeout, transport.HTTP2.PingTimeout = time.Second, 2*time.Second
+		if transport.DialContext != nil {
+			transport.DialContext = racer{transport.DialContext, net.DefaultResolver.LookupHost}.DialContext
+		}
 		client.Transport = transport
 	}
 	return &client

@@ -165,7 +165,7 @@ func (f *Fleet) followVoterNames(ctx context.Context) {
 		go func() {
 			for running := true; running; running = sleep(ctx, lookUpEvery) {
 				before := f.ownVotes()
-				if f.electorate.lookUp(ctx, address); f.ownVotes() != before {
+				if f.electorate.lookUp(ctx, address, f.config.Advertise.Addr()); f.ownVotes() != before {
 					_ = f.list.UpdateNode(lookUpEvery) // it fails only in waiting for the news to leave
 				}
 			}
@@ -174,7 +174,7 @@ func (f *Fleet) followVoterNames(ctx context.Context) {
 }
 
 // lookUp resolves one address. If that fails, the last answer stands.
-func (e *electorate) lookUp(ctx context.Context, address string) {
+func (e *electorate) lookUp(ctx context.Context, address string, own netip.Addr) {
 	ctx, cancel := context.WithTimeout(ctx, lookUpTimeout)
 	defer cancel()
 	host, port, _ := net.SplitHostPort(address) // the flag's parser has checked it
@@ -182,10 +182,20 @@ func (e *electorate) lookUp(ctx context.Context, address string) {
 	if err != nil {
 		return
 	}
+	found = asOthersFind(host, found, own)
 	for i, ip := range found {
 		found[i] = net.JoinHostPort(ip, port)
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.resolved[address], e.view = found, nil
+}
+
+// asOthersFind adds the node's own address to those of its machine's name. Debian's hosts file gives that name a loopback address, which no other machine gets.
+func asOthersFind(host string, found []string, own netip.Addr) []string {
+	isLoopback := func(ip string) bool { return net.ParseIP(ip).IsLoopback() }
+	if host != "localhost" && own.IsValid() && !own.IsLoopback() && slices.ContainsFunc(found, isLoopback) {
+		return append(found, own.String())
+	}
+	return found
 }

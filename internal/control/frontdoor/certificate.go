@@ -64,6 +64,9 @@ func (c *Certificate) read() (tls.Certificate, error) {
 	if old == nil {
 		return pair, nil
 	}
+	if err := checkDates(pair.Leaf); err != nil && checkDates(old.Leaf) == nil {
+		return pair, err
+	}
 	// A file that was cut between two certificates looks like one whose authority has dropped a cross-signature.
 	// The longer chain serves both, so a renewal is completed with the intermediates that are in use.
 	own := extend([]*x509.Certificate{pair.Leaf}, pair.Certificate[1:])
@@ -123,6 +126,16 @@ func readPEM(path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s is cut short or damaged: it has an unfinished PEM block", path)
 	}
 	return content, nil
+}
+
+// CheckDates returns an error if clients would reject the certificate for its dates now.
+func (c *Certificate) CheckDates() error { return checkDates(c.current.Load().Leaf) }
+
+func checkDates(leaf *x509.Certificate) error {
+	if now := time.Now(); now.Before(leaf.NotBefore) || now.After(leaf.NotAfter) {
+		return fmt.Errorf("it is valid only from %s to %s", leaf.NotBefore.Format(time.RFC3339), leaf.NotAfter.Format(time.RFC3339))
+	}
+	return nil
 }
 
 // Covers reports whether clients would accept the certificate for the host name or address.

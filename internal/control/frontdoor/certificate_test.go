@@ -115,3 +115,17 @@ func TestARenewalThatIsCutBetweenIntermediatesIsCompletedUntilTheyExpire(t *test
 		}
 	})
 }
+
+func TestAnExpiredRenewalLeavesTheGoodCertificateInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		issue, write, chainFile, keyFile := chainFiles(t)
+		expired := issue("old", "old")
+		time.Sleep(2 * time.Hour)
+		write(chainFile, issue("good", "good"))
+		c := testkit.Must(LoadCertificate(chainFile, keyFile))
+		write(chainFile, expired)
+		if changed, err := c.Reload(); changed || err == nil {
+			t.Errorf("it is taken up: %v", err)
+		}
+	})
+}

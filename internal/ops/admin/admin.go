@@ -37,6 +37,7 @@ type Config struct {
 	Loopback    bool // only this machine can reach the listener, so it asks for no token
 	Tokens      token.Verifier
 	State       func() status.State
+	InService   func() bool  // a balancer without a fallback should use its door
 	Stuck       func() error // says which of the node's main loops has stopped, if one has
 	Report      func() status.Node
 	Drain       func() // begins to empty the node, and returns at once
@@ -101,9 +102,13 @@ func (c Config) serveHealth(w http.ResponseWriter, _ *http.Request) {
 	writeJSON(w, http.StatusOK, c.readiness())
 }
 
-func (c Config) serveReadiness(w http.ResponseWriter, _ *http.Request) {
+func (c Config) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	readiness, code := c.readiness(), http.StatusOK
-	if readiness.State != status.Ready {
+	passes := readiness.State == status.Ready
+	if r.URL.Query().Has("balancer") {
+		passes = c.InService()
+	}
+	if !passes {
 		code = http.StatusServiceUnavailable
 	}
 	writeJSON(w, code, readiness)

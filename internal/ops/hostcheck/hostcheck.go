@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 
+	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
@@ -85,7 +86,7 @@ func (h Host) Advice() []string {
 
 // AddressAdvice judges the addresses that a node chose by itself to announce to clients.
 func AddressAdvice(announced []netip.Addr) []string {
-	if slices.ContainsFunc(announced, func(a netip.Addr) bool { return !a.IsPrivate() && !a.IsLoopback() }) {
+	if slices.ContainsFunc(announced, func(a netip.Addr) bool { return !offer.IsPrivate(a) }) {
 		return nil
 	}
 	return []string{fmt.Sprintf("clients are told to send media to %v, which the internet cannot reach: behind NAT, give the outside address with --announce", announced)}

@@ -43,6 +43,9 @@ func TestAddressAdvice(t *testing.T) {
 	if advice := hostcheck.AddressAdvice([]netip.Addr{inside}); len(advice) != 1 || !strings.Contains(advice[0], "--announce") {
 		t.Errorf("a private address alone: %q", advice)
 	}
+	if advice := hostcheck.AddressAdvice([]netip.Addr{inside, netip.MustParseAddr("100.64.0.9")}); len(advice) != 1 {
+		t.Errorf("with an address of the shared space: %q", advice)
+	}
 	if advice := hostcheck.AddressAdvice([]netip.Addr{inside, outside}); len(advice) != 0 {
 		t.Errorf("with a public address: %q", advice)
 	}

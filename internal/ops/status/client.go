@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -72,6 +73,9 @@ func (c Client) send(ctx context.Context, method, path string, message, answer a
 		base = "localhost" + base
 	}
 	if !strings.Contains(base, "://") {
+		if host, port, err := net.SplitHostPort(base); err == nil {
+			base = net.JoinHostPort(host, port) // a node's --admin may have brackets around any host, and a URL may not
+		}
 		base = "http://" + base
 	}
 	ctx, cancel := context.WithTimeout(ctx, clientWithin)

@@ -16,6 +16,7 @@ func Sum(now time.Time, self string, nodes []Node) Fleet {
 	})
 	fleet := Fleet{Time: now, Self: self, Nodes: nodes, Senders: []Sender{}, SurvivedDeaths: survivedDeaths(nodes)}
 	fleet.Releases, fleet.ProtocolsInUse = releasesOf(nodes), protocolsInUse(nodes)
+	warnOfSharedOrigins(nodes)
 	fleet.Totals.Refusals = map[signal.Reason]uint64{}
 	for _, node := range nodes {
 		if node.State != Ready {
@@ -29,6 +30,35 @@ func Sum(now time.Time, self string, nodes []Node) Fleet {
 	})
 	warnOfRevocations(nodes)
 	return fleet
+}
+
+// warnOfSharedOrigins marks an origin that has a stream's sender on air and all of its standbys, although another origin is ready.
+func warnOfSharedOrigins(nodes []Node) {
+	type stream struct{ broadcast, name string }
+	origins, onAirAt, standbysAt := 0, map[stream]int{}, map[stream][]int{}
+	for i, node := range nodes {
+		if node.State == Ready && slices.Contains(node.Roles, "origin") {
+			origins++
+		}
+		for _, sender := range node.Senders {
+			if id := (stream{sender.Broadcast, sender.Stream}); sender.State == signal.OnAir {
+				onAirAt[id] = i
+			} else if sender.State == signal.StandingBy {
+				standbysAt[id] = append(standbysAt[id], i)
+			}
+		}
+	}
+	shared := map[int][]string{}
+	for id, i := range onAirAt {
+		if origins > 1 && slices.Equal(slices.Compact(standbysAt[id]), []int{i}) {
+			shared[i] = append(shared[i], id.broadcast+"/"+id.name)
+		}
+	}
+	for i, streams := range shared {
+		slices.Sort(streams)
+		nodes[i].Warnings = append(nodes[i].Warnings,
+			fmt.Sprintf("it has both the sender and the standby of %s, so its fault would stop both: restart the standby with `apart`", shortList(streams)))
+	}
 }
 
 // warnOfRevocations marks the nodes whose list is not the fleet's. That is the newest, but one that

@@ -11,6 +11,9 @@ import (
 // sharedSpace is not routed on the internet either (RFC 6598). Clouds and overlay networks use it as a private range.
 var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
 
+// IsPrivate reports whether the internet cannot reach an address.
+func IsPrivate(a netip.Addr) bool { return a.IsPrivate() || a.IsLoopback() || sharedSpace.Contains(a) }
+
 // NearestFirst orders the candidates for a client at an IP address, or leaves them if that is not known. ffmpeg tries only the first.
 func NearestFirst(local transport.Local, client string) transport.Local {
 	if address, err := netip.ParseAddr(client); err == nil {
@@ -31,13 +34,12 @@ func NearerTo(client netip.Addr) func(a, b netip.Addr) int {
 // a whole private range, and before the rest.
 func nearness(client, own netip.Addr) int {
 	const unreachable, otherFamily, public = -2, -1, 6 // the widest private range has a prefix of 7 bits
-	isPrivate := func(a netip.Addr) bool { return a.IsPrivate() || a.IsLoopback() || sharedSpace.Contains(a) }
 	switch sameFamily := client.Is4() == own.Is4(); {
-	case isPrivate(own) && (!isPrivate(client) || !sameFamily):
+	case IsPrivate(own) && (!IsPrivate(client) || !sameFamily):
 		return unreachable
 	case !sameFamily:
 		return otherFamily
-	case !isPrivate(own):
+	case !IsPrivate(own):
 		return public
 	}
 	bits := own.BitLen()
