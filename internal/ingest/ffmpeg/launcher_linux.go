@@ -24,7 +24,10 @@ func (p Program) command(ctx context.Context, arguments []string) *exec.Cmd {
 // This is not left to main, so that it holds for every program that has this package, tests included.
 func init() {
 	if len(os.Args) > 1 && os.Args[0] == launcherName {
-		err := syscall.Exec(os.Args[1], os.Args[1:], os.Environ())
+		path, err := exec.LookPath(os.Args[1])
+		if err == nil {
+			err = syscall.Exec(path, os.Args[1:], os.Environ())
+		}
 		fmt.Fprintf(os.Stderr, "%s cannot be run: %v\n", os.Args[1], err)
 		os.Exit(1)
 	}
