@@ -30,7 +30,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
-- [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
@@ -118,6 +117,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Behind the balancer, a frozen door held movers, or sent them abroad](balancer-feeds-a-silent-door.md)
 - [No standby took over from an origin whose media did not get out](beats-without-media.md)
 - [A prefix was stripped twice, and HTTPS was taken for HTTP](behind-a-balancer.md)
+- [A bid cured the starvation that it rested on](bid-cures-its-starvation.md)
+- [A primary without a whole frame held a good standby back](bidder-without-frames.md)
 - [A rise of the bitrate froze most viewers of a full link](bitrate-rises.md)
 - [A stream with no picture became the main one at every new session](blank-main-picture.md)
 - [After two blocked viewers, an edge granted a crowd more sessions than it had seats](blocked-viewers-mislead-doors.md)
@@ -167,6 +168,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The pages gave false reasons and states](false-states-on-the-pages.md)
 - ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)
 - [One far relay made every takeover late](far-relay-delays-takeover.md)
+- [A far zone slowed every takeover](far-zone-slows-takeovers.md)
 - [feed.py lost RTMP's audio, and never reopened a session](feed-audio-and-lost-sessions.md)
 - [`feed.py` left the air when the balancer was down](feed-ends-with-balancer.md)
 - [A GStreamer session that had waited put old media on air](feed-replays-its-wait.md)
@@ -282,6 +284,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An origin that missed a message kept the old one as the latest](origin-missed-a-message.md)
 - [An origin that nobody could find took senders](origin-nobody-finds.md)
 - [An origin that wakes during a takeover makes it begin again](origin-wakes-in-a-takeover.md)
+- [Two origins took a stream from each other](origins-take-turns.md)
 - [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)
 - [An outage was taken for the end of a picture](outage-taken-for-end-of-picture.md)
 - [A sender whose packets overtook each other was asked for a fifth of them again](overtaken-packets.md)
@@ -364,6 +367,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A path that had become seconds slower was taken for live after half a minute](slower-path-forgotten.md)
 - [A Go viewer dropped sound alone after a restart with a slow clock](sound-after-slow-restart.md)
 - [Two drains in a row cost a stream with sound a whole group](sound-passes-the-picture.md)
+- [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [A mover got a keyframe twice if the sound trailed a sparse picture](sound-trails-a-sparse-picture.md)
 - [A split went on though its edges had only crashed, and for ever in a fleet of two](split-outlasts-its-signs.md)
 - [A viewer who had migrated to an earlier edge waited out its stagger without a picture](stagger-in-the-interim.md)
@@ -374,6 +378,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A standby at the primary's origin had no metrics, and paged as it took over](standby-in-the-primarys-series.md)
 - [A primary and its standby ended up on one origin](standby-on-one-origin.md)
 - [A backup whose feed was far behind replayed an old keyframe](starved-backup-replays-a-keyframe.md)
+- [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
 - [A viewer of a stopped layer passed over a keyframe](stopped-layer.md)

@@ -15,14 +15,9 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | access-17 | `Watch` without `Wait` returns a dead door's connection error in place of the refusal |
 | access-15 | Five answers differ from docs/http.md |
 | cascade-2 | Streams that have ended stay listed as live, with no fault |
-| cascade-7 | A stream with a still picture and live audio is refused to everybody, and its sender is never asked for a keyframe |
-| cascade-16 | A standby with the default trail never takes over from an origin whose uplink has narrowed, and halves the picture |
-| cascade-18 | A primary that yields no frame keeps a sound standby 3 s behind live, and freezes it every 18 s |
-| cascade-17 | With 60 streams, a primary and a standby throw each other off the air for as long as their origins are parted |
 | cascade-3 | With over 8 streams, a stream is `not-live` and unlisted during a takeover |
 | cascade-10 | A door whose edge is cut from one origin lists a live broadcast as empty |
 | cascade-11 | After a split that comes in two steps, a stream that is being watched is `not-live` |
-| cascade-9 | A far zone slows every takeover, also for viewers beside the origins |
 | cascade-15 | With over 8 streams, an edge that cannot get one of a viewer's streams seats that viewer |
 | cascade-12 | A killed node that had another list of voters goes on blocking keyframe requests |
 | cascade-8 | When the fleet falls to 8 streams or fewer, lists lack live streams for a moment |

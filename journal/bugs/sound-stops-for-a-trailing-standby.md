@@ -2,14 +2,16 @@
 
 Ids: mark-5
 
-State: open
+State: fixed
 
 Found by: a model tester (takeovers)
 
-**How it shows.** One encoder has two connections, and the standby's trails by 2 s. The picture stops and the sound goes on. Viewers hear nothing for 3.3 s, and no takeover follows.
+**How it showed.** One encoder has two connections, and the standby's trails by 2 s. The picture stops and the sound goes on. Viewers hear nothing for 3.3 s, and no takeover follows.
 
 **Cause**, from the code. The primary's lease runs out while the standby still has pictures, all of them shown already. It bids, and the primary's sound is dropped for as long as that bid stands.
 
-**Not tried**, for lack of time: making no bid for a vacant stream while the latest picture, less the trail, is no later than the last one shown.
+**Fix.** While the audio on air goes on, a standby bids only once its video has outlasted the other's by its measured trail (`onlyTrails`).
 
-**Test.** `TestSoundGoesOnWhenThePictureStopsBesideAStandbyThatTrails` in `treesim` is expected to fail.
+**Cost.** If only the primary's connection loses its video, the takeover comes later by that trail. A stated or default trail is not waited for, since that would double the freeze whenever one of two encoders loses its picture.
+
+**Test.** `TestSoundGoesOnWhenThePictureStopsBesideAStandbyThatTrails` in `treesim`.

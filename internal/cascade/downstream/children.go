@@ -110,6 +110,7 @@ type Children struct {
 	uplink uplink
 	work   work
 
+	originZones   []string  // at an origin: the zones that have one
 	lacksArbiters bool      // it is an origin, and every child must arbitrate
 	announced     int64     // the directory's version at the last call of Send
 	roundAt       mono.Time // when the latest round began
@@ -121,7 +122,7 @@ type Children struct {
 func New(self topology.Peer, owner Owner, port *hop.Port, feeds *feed.Set, edges *loads.Table, log *slog.Logger) *Children {
 	return &Children{
 		self: self, owner: owner, port: port, feeds: feeds, edges: edges, log: log,
-		warnings: rate.Sometimes{First: 8, Interval: 10 * time.Second}, byLink: map[hop.LinkID]*child{},
+		warnings: rate.Sometimes{First: 8, Interval: 10 * time.Second}, byLink: map[hop.LinkID]*child{}, originZones: []string{self.Zone},
 	}
 }
 
@@ -253,11 +254,25 @@ func (d *Children) AnyServes(now mono.Time, score int) bool {
 	return slices.ContainsFunc(d.all, func(c *child) bool { return c.fed() && c.inTouch(now) && c.score >= score })
 }
 
-// RoundTrips returns the shortest and the longest round trip to a child that is in touch.
+// SetOrigins takes the fleet's origins, among its other nodes.
+func (d *Children) SetOrigins(peers []topology.Peer) {
+	d.originZones = append(d.originZones[:0], d.self.Zone)
+	for _, peer := range peers {
+		if peer.Tier == topology.Origin && !slices.Contains(d.originZones, peer.Zone) {
+			d.originZones = append(d.originZones, peer.Zone)
+		}
+	}
+}
+
+// RoundTrips returns the shortest and the longest round trip to a child that is in touch, and may be the first to pass word between origins.
+// If every origin's zone has a child, word need not go through any other zone.
 func (d *Children) RoundTrips(now mono.Time) (nearest, farthest time.Duration) {
+	anyZone := slices.ContainsFunc(d.originZones, func(zone string) bool {
+		return !slices.ContainsFunc(d.all, func(c *child) bool { return c.zone == zone && c.inTouch(now) })
+	})
 	nearest = hop.MaxRTT
 	for _, c := range d.all {
-		if c.inTouch(now) {
+		if c.inTouch(now) && (anyZone || slices.Contains(d.originZones, c.zone)) {
 			nearest, farthest = min(nearest, c.rtt), max(farthest, c.rtt)
 		}
 	}

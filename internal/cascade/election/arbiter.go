@@ -59,9 +59,11 @@ func NewArbiter(feeds *feed.Set, timing Timing) *Arbiter {
 }
 
 // TakeClaim notes a waiting sender, and keeps its bid if that is the best.
+// The stream's record goes up in every report, since it may be all that the sender's origin hears of the one on air.
 func (a *Arbiter) TakeClaim(now mono.Time, claim wire.Claim) {
 	r := a.feeds.Catalog.Of(claim.Stream)
 	b := a.ballots.Of(r)
+	r.Repeat(now)
 	if r.ClaimedAt = now; claim.Standby != 0 {
 		b.standby, b.standbyAt = claim.Standby, now
 	}

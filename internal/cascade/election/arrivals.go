@@ -43,6 +43,7 @@ type arrivals struct {
 	gap         time.Duration // between the last two pictures
 	leaseEnd    mono.Time     // until then it counts as delivering
 	steadySince mono.Time     // since when it has been fit to go on air, or zero
+	wholeSince  mono.Time     // since when it has been delivering, or zero
 
 	audioAt, audioBackAt mono.Time     // of the latest audio beside video, and of the first after a break
 	frameLag, keyLag     time.Duration // from capture, as far as that can be known, of the latest main frame and keyframe
@@ -75,7 +76,8 @@ func (a *arrivals) note(now mono.Time, timing *Timing, frame *media.Frame, captu
 	}
 }
 
-// review updates steadySince. A sender that can be asked for a keyframe is fit even if its chain is broken, as a standby's will be.
+// review updates steadySince and wholeSince. A sender that can be asked for a keyframe is fit even if its chain is broken, as a standby's will be.
 func (a *arrivals) review(now mono.Time, timing *Timing, sending Sending) {
+	hold.While(&a.wholeSince, now < a.leaseEnd, now)
 	hold.While(&a.steadySince, now < a.leaseEnd || (sending.Askable || sending.Retry) && now.Sub(sending.HeardAt) < timing.Lease, now)
 }

@@ -123,10 +123,11 @@ func (s *Sender) reviseBid(now mono.Time, sending Sending) {
 	vacant := s.vacant(now)
 	switch {
 	case s.state != standby || now < c.restUntil || !s.informed(now).fresh(now) || s.outranked(now):
+	case vacant && s.onlyTrails(now, sending):
 	case vacant:
 		bid = s.bidForVacancy(now, sending)
-	case s.arrivals.steadySince != 0 && !sending.Late && s.contest.carried(now) && s.displaces(now, now.Sub(s.arrivals.steadySince)):
-		bid = s.challenge(now)
+	case s.arrivals.steadySince != 0 && !sending.Late && s.contest.carried(now):
+		bid = s.bidAgainstDelivery(now)
 	}
 	if bid != c.bid {
 		o.log.Debug("bidding", "stream", s.record.Stream, "bid", bid, "vacant", vacant)
@@ -144,10 +145,37 @@ func (s *Sender) reviseBid(now mono.Time, sending Sending) {
 	hold.While(&c.yieldSince, bid.Yield, now)
 }
 
+// bidAgainstDelivery returns a bid for a stream whose viewers get video, or none.
+// Only a sender that is delivering itself may hold that video back. Any other bids only in order to be asked for a keyframe.
+func (s *Sender) bidAgainstDelivery(now mono.Time) wire.Bid {
+	c, last, wholeSince := s.contest, s.campaign.bid, s.arrivals.wholeSince
+	switch {
+	case last.Delay > 0 && last.Against == c.Epoch.Publication && s.starvedLately(now, last.Delay),
+		wholeSince != 0 && s.displaces(now, now.Sub(wholeSince)):
+		return s.challenge(now)
+	case wholeSince == 0 && s.displaces(now, s.origin.timing.SteadyAfter):
+		return wire.Bid{Session: s.session, Priority: s.rank.Priority, Against: c.Epoch.Publication}
+	}
+	return wire.Bid{}
+}
+
+// starvedLately reports whether the stream's frames have failed to get through, and have not yet proved that they do.
+// The time for which a bid has held them back proves nothing, since a full link drains meanwhile.
+func (s *Sender) starvedLately(now mono.Time, heldFor time.Duration) bool {
+	return now.Sub(s.contest.starvedAt) < heldFor+s.origin.timing.SteadyAfter
+}
+
+// onlyTrails reports whether the audio on air goes on, and all the sender's video may be what that sender had before its own stopped.
+func (s *Sender) onlyTrails(now mono.Time, sending Sending) bool {
+	c := s.contest
+	audioGoesOn := c.HasAudio && !c.Ended && c.FrameAt > c.deliveringAt && now.Sub(c.FrameAt) < s.origin.timing.Lease && !s.starvedLately(now, 0)
+	return audioGoesOn && sending.HeardAt < c.deliveringAt.Add(s.candidate.Measured())
+}
+
 // bidForVacancy returns a bid for a stream whose viewers get no video.
 func (s *Sender) bidForVacancy(now mono.Time, sending Sending) wire.Bid {
 	c, bid := s.contest, wire.Bid{Session: s.session, Priority: s.rank.Priority}
-	if s.arrivals.steadySince == 0 || !sending.Askable && now >= s.arrivals.leaseEnd {
+	if s.arrivals.steadySince == 0 || s.arrivals.wholeSince == 0 && (!sending.Askable || s.campaign.restUntil > s.arrivals.keyAt) {
 		bid.Priority = -signal.MaxPriority - 1 // it may answer after all, if no other will
 	} else if now.Sub(c.starvedAt) < carriedLife {
 		bid = s.challenge(now)

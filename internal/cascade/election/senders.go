@@ -34,7 +34,7 @@ const (
 
 // Surroundings is what Senders needs to know of its origin's children.
 type Surroundings interface {
-	// RoundTrips returns the shortest and the longest round trip to a child that is in touch.
+	// RoundTrips returns the shortest and the longest round trip to a child that passes word between origins.
 	RoundTrips(now mono.Time) (nearest, farthest time.Duration)
 	// Unheard reports whether no child may be hearing the origin.
 	Unheard() bool

@@ -110,7 +110,7 @@ func (s *Sender) reviewStanding(now mono.Time, sending Sending) error {
 	}
 	if s.Superseded() {
 		unseen := c.Epoch == s.airing.epoch // nobody carries what has superseded it
-		if now.Sub(c.starvedAt) < o.timing.SteadyAfter {
+		if s.starvedLately(now, s.airing.delay) {
 			st.holdOff.Fail(now)
 		}
 		if s.leaveAir(now); unseen && s.resumed {

@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"slices"
+
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/cascade/wire"
@@ -33,6 +35,12 @@ func (s *Set) assemble(now mono.Time, f *Feed, chunk *wire.Chunk) {
 	}
 	if frame == nil {
 		return
+	}
+	// A still picture has no deltas to show that its keyframe is missing.
+	if frame.Track == media.Audio && !frame.Alone && !slices.Contains(f.frames.assembler.chained[:media.MaxLayers], true) {
+		for layer := range media.TrackID(media.MaxLayers) {
+			s.mergeRequest(now, f, layer, f.next, renewedRequestLife)
+		}
 	}
 	frame.Age = max(now.Sub(f.Record.Carried.FrameAt)+(f.intake.offered-frame.Position).Duration(), 0)
 	// A frame that no beat has told of was sent at some time after the latest beat.

@@ -60,13 +60,14 @@ func (t *Tail) Update(now, sentAt mono.Time, said *wire.OnAir, sampleLife time.D
 type Candidate struct {
 	Source Source
 
-	record  *catalog.Record
-	tail    *Tail
-	aired   bool
-	trail   time.Duration
-	sampler trail.Sampler
-	meter   trail.Meter
-	brought trail.Aired // its own samples, on air or not
+	record   *catalog.Record
+	tail     *Tail
+	aired    bool
+	trail    time.Duration
+	measured time.Duration
+	sampler  trail.Sampler
+	meter    trail.Meter
+	brought  trail.Aired // its own samples, on air or not
 }
 
 // NewCandidate returns the candidate for a new session.
@@ -95,6 +96,9 @@ func (c *Candidate) Aired() bool { return c.aired }
 // Every change of sender skips that much.
 func (c *Candidate) Trail() time.Duration { return c.trail }
 
+// Measured returns how much later than the sender on air this one has been seen to bring the same frames, or zero.
+func (c *Candidate) Measured() time.Duration { return c.measured }
+
 // ReviseTrail updates the trail. It is measured where both senders send the same bytes, and is otherwise the stated one or the default.
 func (c *Candidate) ReviseTrail(now mono.Time) {
 	measured, allowed := c.meter.Read(now, c.reference()), c.Source.trailBehind(c.tail.Source)
@@ -105,7 +109,7 @@ func (c *Candidate) ReviseTrail(now mono.Time) {
 	if ahead := c.tail.Source.Ahead; !measured.Current && ahead.Of == c.Source.Priority {
 		measured.Trail = max(measured.Trail, ahead.By)
 	}
-	c.trail = max(measured.Trail+hop.BeatInterval-UnknownLag, allowed)
+	c.measured, c.trail = measured.Trail, max(measured.Trail+hop.BeatInterval-UnknownLag, allowed)
 }
 
 // ahead returns by how much the sender leads the last other one on air.

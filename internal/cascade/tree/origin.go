@@ -100,6 +100,7 @@ func (o *Origin) Tick(now mono.Time) (next mono.Time) {
 // SetPeers implements Node.
 func (o *Origin) SetPeers(now mono.Time, peers []topology.Peer) {
 	o.attendance.SetPeers(now, o.self, peers)
+	o.children.SetOrigins(peers)
 }
 
 // Connected implements Node.

@@ -156,15 +156,8 @@ func TestARestartedOriginAsksWhetherASenderWasReplaced(t *testing.T) {
 		w.run(8 * time.Second)
 		newer.leave(true)
 		newer.dialAt = mono.Never
-		for _, origin := range w.origins[:1] { // these make each record's turn in the reports rare
-			for batch := range 20 {
-				for i := range 20 {
-					w.airBriefly(origin, media.StreamID{Broadcast: "past", Stream: fmt.Sprint(batch, "-", i)})
-				}
-				w.run(600 * time.Millisecond)
-			}
-		}
-		w.run(20*time.Second + w.upTo(5*time.Second))
+		w.airPastStreams(w.origins[0], 20)
+		w.run(pick(w, []time.Duration{20 * time.Second, time.Minute}) + w.upTo(5*time.Second))
 		older.prefer.kill()
 		older.prefer.start()
 		for !older.prefer.node.Ready(w.now) && w.failure == nil {
@@ -178,6 +171,16 @@ func TestARestartedOriginAsksWhetherASenderWasReplaced(t *testing.T) {
 		w.run(5 * time.Second)
 		w.requireReplaced(older)
 	})
+}
+
+// airPastStreams has batches of 20 streams come and go, which makes each record's turn in the reports rare.
+func (w *world) airPastStreams(origin *host, batches int) {
+	for batch := range batches {
+		for i := range 20 {
+			w.airBriefly(origin, media.StreamID{Broadcast: "past", Stream: fmt.Sprint(batch, "-", i)})
+		}
+		w.run(600 * time.Millisecond)
+	}
 }
 
 // airBriefly publishes one keyframe of a stream.

@@ -70,23 +70,25 @@ type sender struct {
 	silent  bool
 	dialAt  mono.Time
 
-	rank      signal.Rank
-	unstated  bool          // it states no trail. Otherwise one that connects with no lag to speak of states trail=0
-	lag       time.Duration // of its frames, which its origin cannot measure
-	behind    time.Duration // its source reaches its encoder, which must be its own, so much later
-	delay     time.Duration // likewise, which it can
-	backlog   time.Duration // of the pictures with which its first session opens
-	feigns    bool          // though deaf, it offers to take requests
-	unchecked bool          // it answers no connectivity checks
-	slowBy    int           // its timestamps run so many percent slower than real time
-	loses     int           // how many more requests its path loses
-	every     uint32        // it sends one picture in so many, if this is set
-	blind     bool          // its picture has stopped, and its sound goes on
-	mute      bool          // it sends no sound beside its picture
-	paused    bool          // its encoder makes no picture, and keeps its chain
-	sounds    bool          // its sound goes on meanwhile
-	stock     bool          // it never publishes again
-	standbys  []*sender     // they number their frames as it does
+	rank       signal.Rank
+	unstated   bool          // it states no trail. Otherwise one that connects with no lag to speak of states trail=0
+	lag        time.Duration // of its frames, which its origin cannot measure
+	behind     time.Duration // its source reaches its encoder, which must be its own, so much later
+	delay      time.Duration // likewise, which it can
+	backlog    time.Duration // of the pictures with which its first session opens
+	feigns     bool          // though deaf, it offers to take requests
+	unchecked  bool          // it answers no connectivity checks
+	slowBy     int           // its timestamps run so many percent slower than real time
+	loses      int           // how many more requests its path loses
+	every      uint32        // it sends one picture in so many, if this is set
+	blind      bool          // its picture has stopped, and its sound goes on
+	torn       bool          // its packets come, and make no whole frame
+	motionless bool          // of its pictures it sends only keyframes
+	mute       bool          // it sends no sound beside its picture
+	paused     bool          // its encoder makes no picture, and keeps its chain
+	sounds     bool          // its sound goes on meanwhile
+	stock      bool          // it never publishes again
+	standbys   []*sender     // they number their frames as it does
 	*encoder
 
 	trip  time.Duration // of requests and checks, each way
@@ -408,9 +410,17 @@ func (s *sender) deliver(c *session, at instant) {
 		})
 		return
 	}
-	c.chained |= at.keys
+	if c.chained |= at.keys; s.torn {
+		c.chained, at.keys = 0, 0
+	}
 	c.origin.do(func() {
 		for layer := range media.TrackID(s.layers) {
+			if s.torn {
+				c.gate.Lost(layer)
+			} else if s.motionless && at.keys == 0 {
+				c.gate.Media(now, media.Audio)
+				continue
+			}
 			if c.gate.Media(now, layer); at.keys.Has(layer) {
 				c.gate.Keyframe(now, layer)
 			}

@@ -284,9 +284,6 @@ func TestAStandbysSoundFollowsACrashedPrimaryOfSoundAlone(t *testing.T) {
 }
 
 func TestSoundGoesOnWhenThePictureStopsBesideAStandbyThatTrails(t *testing.T) {
-	if testkit.ExpectFailure(t, `the sound stopped for`) {
-		return
-	}
 	eachSeed(t, 5, func(w *world) {
 		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
 		standby.dialAt, standby.lag = 0, 2*time.Second
