@@ -107,3 +107,18 @@ test('a publish page that was replaced while its origin was paused stays off the
   await studio.unrouteAll();
   await studio.getByText('Replaced').waitFor();
 });
+
+test('a publish page whose first offer is slow still replaces a sender that began shortly before it', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const link = `${cluster.door}/publish/cup/cam1#token=${cluster.publishToken}`;
+  const [older, newer] = await Promise.all([openStudio(t, link), openStudio(t, link)]);
+  await newer.getByRole('button', { name: 'Preview' }).click();
+  /** @type {Promise<unknown> | undefined} */
+  let stall;
+  await newer.route('**/whip/**', (route) => (stall ??= sleep(3000)).then(() => route.continue()));
+  await Promise.all([older.waitForResponse('**/whip/**'), goLive(older).click()]);
+  await sleep(1200);
+  await goLive(newer).click();
+  await newer.getByText('Live on').waitFor();
+  await older.getByText('Replaced').waitFor();
+});

@@ -23,7 +23,7 @@ const (
 	connectSilence = time.Second
 	// handshakeLimit gives up a server that answers checks and never finishes the handshake.
 	handshakeLimit = 5 * time.Second
-	// A first offer is made again if it takes transitSlack longer than it has allowed for, since an origin dates it by its arrival.
+	// A first offer is made again if its time differs by over transitSlack from what it has allowed for, since an origin dates it by its arrival.
 	transitSlack = 300 * time.Millisecond
 	// maxStumbles is how many sessions may fail to connect before an impatient publisher gives up.
 	maxStumbles = 3
@@ -105,14 +105,16 @@ func (p *Publisher) ask(ctx context.Context, patient bool, failed func(error)) (
 			p.policy.OneOfferADoor = p.foreign
 			p.doors = p.doors.Learn(r.granted.Doors)
 		}
-		if r.err == nil && p.heldUp(r) {
-			go p.config.Signaller.Leave(r.granted.Location)
-			p.transit, p.doors = mono.Now().Sub(r.At), p.doors.Prefer(r.Door)
+		refusal, _ := errors.AsType[*dial.RefusedError](r.err)
+		refusal = cmp.Or(refusal, &dial.RefusedError{})
+		if p.misdated(r, signal.Reason(refusal.Reason) == signal.Replaced) {
+			if r.err == nil {
+				go p.config.Signaller.Leave(r.granted.Location)
+			}
+			p.doors = p.doors.Prefer(r.Door)
 			p.policy.Begin(0)
 			continue
 		}
-		refusal, _ := errors.AsType[*dial.RefusedError](r.err)
-		refusal = cmp.Or(refusal, &dial.RefusedError{})
 		if r.err == nil || isFinal(r.err) && !p.policy.Doubts(signal.Reason(refusal.Reason)) {
 			return r, false
 		}
@@ -124,9 +126,20 @@ func (p *Publisher) ask(ctx context.Context, patient bool, failed func(error)) (
 	}
 }
 
-// heldUp reports whether a sender's first offer took so long that it may have been numbered after a sender that began later.
-func (p *Publisher) heldUp(r reply) bool {
-	return p.resume == "" && !p.foreign && !p.query.Has("priority") && mono.Now().Sub(r.At) > p.transit+transitSlack
+// misdated reports whether a sender's first offer must be made again, because it may have got the wrong place in the order of senders.
+// If so, it corrects the time that offers allow for their way. It lowers that only once, so that an unsteady path cannot keep the sender out.
+func (p *Publisher) misdated(r reply, replaced bool) bool {
+	switch took := mono.Now().Sub(r.At); {
+	case p.resume != "" || p.foreign || p.query.Has("priority"):
+		return false
+	case r.err == nil && took > p.transit+transitSlack: // it may have passed for newer than a sender that began later
+		p.transit = took
+	case p.transit > 0 && !p.lowered && (replaced || r.err == nil && took < p.transit-transitSlack): // or for older than an earlier one
+		p.transit, p.lowered = 0, true
+	default:
+		return false
+	}
+	return true
 }
 
 // offer asks one door, and ends the session if nobody wants it any more. That has sent no media, so it supersedes nothing.

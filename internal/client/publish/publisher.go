@@ -60,6 +60,7 @@ type Publisher struct {
 	retrying   bool          // an offer has been sent
 	foreign    bool          // the server is known not to be Spillway
 	transit    time.Duration // how long the last offer that was held up took; later ones count that as time waited
+	lowered    bool          // transit has once proved too long
 }
 
 // Dial publishes a stream. It tries each front door once, or until ctx ends if it is patient;

@@ -17,7 +17,7 @@ const STATUS_MS = 500;
 const STATUS_TIMEOUT_MS = 1000;
 // An older answer no longer says whether we are.
 const STATUS_LIFE_MS = 2500;
-// A first offer that takes this much longer than it has allowed for is made again.
+// A first offer is made again if its time differs by more than this from what it has allowed for.
 const TRANSIT_SLACK_MS = 300;
 // The most origins that a door takes in avoid=.
 const MAX_AVOIDED = 8;
@@ -80,6 +80,8 @@ export class Publisher {
   #beganAt = Date.now();
   /** How long the last offer that was held up took. Later ones count that as time waited, since an origin dates them by their arrival. */
   #transitMs = 0;
+  /** Whether that has once proved too long. It is lowered only once, so that an unsteady path cannot keep the sender out. */
+  #transitLowered = false;
   /** The last token that a server has accepted. @type {string | undefined} */
   #provenToken;
 
@@ -203,9 +205,12 @@ export class Publisher {
     if (previous && !(previous.heard && !previous.unheard && this.#options.priority)) this.#avoid(previous); // a standby's own origin gets another chance
     try {
       const attach = this.#addLines(next.peer);
-      const reply = await next.request(() => this.#path(), undefined, { wanted });
+      const reply = await next.request(() => this.#path(), undefined, { wanted }).catch((error) => {
+        if (error.reason === 'replaced') this.#checkTransit();
+        throw error;
+      });
       this.#judged(reply.token);
-      this.#checkTransit(reply);
+      this.#checkTransit(reply.tookMs);
       await next.start(previous);
       if (previous?.heard && !previous.ended) await next.handshake(wanted);
       if (wanted() && (!next.lost || !previous?.heard || previous.ended)) {
@@ -227,11 +232,15 @@ export class Publisher {
 
   /**
    * A first offer that was held up may have been numbered after a sender that began later, and would replace that one.
-   * @param {import('../common/doors.js').Reply} reply
+   * One that has allowed for too long a way may lose to a sender that began earlier. This throws if the offer must be made again.
+   * @param {number} [tookMs] none if it was refused as replaced
    */
-  #checkTransit({ tookMs }) {
-    if (this.#resume || this.#options.priority || tookMs <= this.#transitMs + TRANSIT_SLACK_MS) return;
-    this.#transitMs = Math.ceil(tookMs);
+  #checkTransit(tookMs) {
+    if (this.#resume || this.#options.priority) return;
+    const early = tookMs === undefined || tookMs < this.#transitMs - TRANSIT_SLACK_MS;
+    if (!early && tookMs > this.#transitMs + TRANSIT_SLACK_MS) this.#transitMs = Math.ceil(tookMs);
+    else if (early && this.#transitMs > 0 && !this.#transitLowered) [this.#transitMs, this.#transitLowered] = [0, true];
+    else return;
     this.#doors.offerAgain();
     this.#backoff.reset();
     throw new Refusal('unreachable', 'the offer was held up on its way');
