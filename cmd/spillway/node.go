@@ -54,6 +54,8 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger, lines *logqueue
 	if os.Getenv("GOGC") == "" {
 		go steerCollector(ctx, running, heap)
 	}
+	ctx, release := untilHangUp(ctx)
+	defer release()
 	fleetRuns, skipDrain := untilFleetStops(ctx)
 	defer skipDrain()
 	select {

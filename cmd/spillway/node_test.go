@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -66,5 +67,30 @@ func TestASignalEndsANodeThatIsStillStarting(t *testing.T) {
 	defer time.AfterFunc(patience, func() { _ = node.Process.Kill() }).Stop()
 	if err := testkit.Wait(node, patience); err != nil {
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+// Closing without a drain would end sessions that other edges could take.
+func TestANodeDrainsAtAHangUpAndOutlivesALogRotation(t *testing.T) {
+	t.Parallel()
+	_, stop := signal.NotifyContext(t.Context(), syscall.SIGHUP) // so that the node does not inherit an ignored one
+	defer stop()
+	_, s := up(t, "--origins", "1", "--relays", "0", "--edges", "1")
+	origin, folder := s.Nodes[0], t.TempDir()
+	_ = syscall.Kill(origin.PID, syscall.SIGKILL)
+	testkit.Eventually(t, patience, "the origin is dead", func() bool { return !alive(origin.PID) })
+	log := testkit.Must(os.Create(filepath.Join(folder, "log")))
+	defer log.Close()
+	node := exec.CommandContext(t.Context(), origin.Argv[0], append(origin.Argv[1:], "--log-level", "info")...)
+	node.Env, node.Stderr = []string{}, log
+	testkit.Must(0, node.Start())
+	testkit.Eventually(t, patience, "the origin is ready", func() bool { return ready(origin.Admin) })
+
+	_ = node.Process.Signal(syscall.SIGUSR1)
+	background(t, os.Args[0], "publish", origin.HTTP+"/whip/cup/game", "--token", s.PublishToken, "--layers", "200kbit", "--wait")
+	testkit.Eventually(t, patience, "it has a stream after SIGUSR1", func() bool { return strings.Contains(mustRun(t, "NODE", "status", "--admin", origin.Admin), "game") })
+	_ = node.Process.Signal(syscall.SIGHUP)
+	if err := testkit.Wait(node, 2*patience); err != nil || !strings.Contains(contentOf(folder, "log"), "draining") {
+		t.Errorf("at SIGHUP it ended with %v, and logged:\n%s", err, contentOf(folder, "log"))
 	}
 }

@@ -29,7 +29,7 @@ type fleetFlags struct {
 	secretFlag
 }
 
-// untilHangUp returns a context that also ends with the terminal, so that a fleet's files are removed then too.
+// untilHangUp returns a context that also ends with the terminal, so that a node drains and a fleet's files are removed then too.
 func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 	if signal.Ignored(syscall.SIGHUP) { // by nohup
 		return context.WithCancel(ctx)
@@ -37,14 +37,12 @@ func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
 	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
-// untilFleetStops returns a context that ends only when a node's whole fleet is being stopped, by up or by the end of their terminal.
+// untilFleetStops returns a context that ends only when the up or demo that started this node stops its whole fleet.
 func untilFleetStops(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, release := untilHangUp(context.WithoutCancel(ctx))
-	ctx, stop := signal.NotifyContext(ctx, launch.StopSignal)
-	return ctx, func() {
-		stop()
-		release()
+	if ctx = context.WithoutCancel(ctx); os.Getenv(launch.ChildVariable) == "" {
+		return context.WithCancel(ctx)
 	}
+	return signal.NotifyContext(ctx, launch.StopSignal)
 }
 
 // start returns a fleet that is ready. The caller must close it.

@@ -36,10 +36,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
-- [A full backup counts as cover](full-backup-counts-as-cover.md)
 - [Newcomers go to an edge that no viewer reaches](newcomers-go-to-an-unreached-edge.md)
 - [Open finds of f187c207](open-finds.md)
-- [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
 
 ## Partly fixed
 
@@ -470,3 +468,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`up` kills its nodes](up-kills-its-nodes.md)
 - [Zeros in a playlist pass as a comment](zeros-in-a-playlist-pass-as-a-comment.md)
 - [Removing a live stream's folder spoils what is recorded afterwards](slow-removal-spoils-the-next-recording.md)
+- [SIGHUP or SIGUSR1 ends an edge's covered sessions](a-hang-up-ends-covered-sessions.md)

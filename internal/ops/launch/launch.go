@@ -28,8 +28,10 @@ const (
 	// stopWithin is longer than a node that stops waits for its disk.
 	stopWithin = 10 * time.Second
 
-	// StopSignal makes a node end without a drain, which would be in vain when the whole fleet stops.
+	// StopSignal makes a fleet's node end without a drain, which would be in vain when the whole fleet stops.
 	StopSignal = syscall.SIGUSR1
+	// ChildVariable is in the environment of a fleet's nodes. Any other node ignores StopSignal, since it would end sessions that could live on.
+	ChildVariable = "STARTED_BY_SPILLWAY"
 )
 
 // Config describes a fleet. Its nodes are named origin-1, relay-1, edge-1 and so on.

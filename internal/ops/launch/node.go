@@ -76,6 +76,7 @@ func (n *Node) Start() error {
 	cmd := exec.Command(argv[0], argv[1:]...)
 	cmd.Stderr = n.Log
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "SPILLWAY_") })
+	cmd.Env = append(cmd.Env, ChildVariable+"=1")
 	started, exited := make(chan error), make(chan struct{})
 	go func() {
 		defer close(exited)
