@@ -2,10 +2,13 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"spillway.example/spillway/internal/base/hugepages"
@@ -25,6 +28,13 @@ type nodeCommand struct {
 	secretFlag
 }
 
+// webhookDir returns the same directory at every start of one origin. The secret's file and the receiver tell one user's fleets apart.
+func (c *nodeCommand) webhookDir(name string) (string, error) {
+	base, err := os.UserConfigDir()
+	fleet := sha256.Sum256([]byte(c.SecretFile + "\n" + c.Webhook))
+	return filepath.Join(base, "spillway", fmt.Sprintf("%s-%x", name, fleet[:6])), err
+}
+
 func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger, lines *logqueue.Queue) error {
 	signal.Ignore(syscall.SIGPIPE) // the event must outlive whatever reads the log
 	ring, err := c.ring()
@@ -35,7 +45,7 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger, lines *logqueue
 	started := make(chan error, 1)
 	go func() {
 		var err error
-		running, err = node.Machine{DroppedLogLines: lines.Dropped}.Start(c.Config, ring, log)
+		running, err = node.Machine{DroppedLogLines: lines.Dropped, WebhookDir: c.webhookDir}.Start(c.Config, ring, log)
 		started <- err
 	}()
 	select {

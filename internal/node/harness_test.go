@@ -80,7 +80,7 @@ func localConfig(name, roles string) Config {
 // start returns a node that may not be ready.
 func (c *cluster) start(config Config) *Node {
 	c.Helper()
-	machine := Machine{Host: c.host}
+	machine := Machine{Host: c.host, WebhookDir: func(name string) (string, error) { return filepath.Join(filepath.Dir(c.secretFile), name), nil }}
 	if simulated := virtual.Machine(); simulated != nil {
 		config.Gossip = fixPort(config.Gossip)
 		machine.Gossip = testkit.Must(simulated.Gossip(netip.MustParseAddrPort(config.Gossip).Port()))

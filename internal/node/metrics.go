@@ -194,8 +194,8 @@ func (s series) refusals(name, help string, counts map[signal.Reason]uint64) {
 func (s series) origin(stats origin.Stats) {
 	s.gauge("sender_load_ratio", "The share that senders take of the processor time that the origin has for them. From 0.75 it refuses more.", stats.Load)
 	s.gauge("senders", "Connected senders.", float64(len(stats.Senders)))
-	for stream, at := range stats.SignOffs {
-		s.with("stream", stream.String()).gauge("stream_ended_timestamp_seconds", "When its sender ended it on purpose, if that was in the last two minutes.", float64(at.UnixMilli())/1000)
+	for stream, signOff := range stats.SignOffs {
+		s.with("stream", stream.String()).gauge("stream_ended_timestamp_seconds", "When its sender ended it on purpose, if that was in the last two minutes.", float64(signOff.At.UnixMilli())/1000)
 	}
 	type setting struct {
 		stream  string

@@ -80,6 +80,8 @@ type Machine struct {
 	Gossip memberlist.Transport // on the same machine
 	// DroppedLogLines, if set, counts the lines for which the log had no room.
 	DroppedLogLines func() uint64
+	// WebhookDir, if set, returns where the origin of that name keeps its webhooks when it has no state directory.
+	WebhookDir func(name string) (string, error)
 	// Election is left zero, except by simulations.
 	Election election.Timing
 	// AlwaysSelective is as in cascade.Config.

@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path/filepath"
 	"slices"
 
+	"spillway.example/spillway/internal/base/statefile"
+	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/webhook"
@@ -20,21 +23,40 @@ func (p *plan) checkWebhook() error {
 }
 
 // openWebhooks has the node answer the origins that send webhooks.
-func (n *Node) openWebhooks() (err error) {
+func (n *Node) openWebhooks() error {
 	if n.edge != nil {
 		webhook.NotLiveCall.Handle(n.calls, n.notLive)
+		webhook.GoneCall.Handle(n.calls, n.originsGone)
 	}
 	if n.origin == nil {
 		return nil
 	}
+	path, err := n.webhooksPath()
+	if err != nil {
+		return fmt.Errorf("--webhook needs a directory for unsent events; give --state-dir: %w", err)
+	}
 	n.webhooks, err = webhook.New(webhook.Config{
-		Peers: n.peers(), URL: n.plan.Webhook, Ring: n.ring, StatePath: n.plan.statePath("webhooks.json"),
+		Peers: n.peers(), URL: n.plan.Webhook, Ring: n.ring, StatePath: path,
 		Senders: n.reportSenders, KnowsFleet: n.knowsEveryOrigin, Host: n.machine.Host, Log: n.log,
 	})
 	if err != nil {
 		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the other origins' webhooks", err)
 	}
 	return nil
+}
+
+// webhooksPath returns the file in which an origin keeps its webhooks, or "" if it has none.
+func (n *Node) webhooksPath() (string, error) {
+	const name = "webhooks.json"
+	if n.plan.Webhook == "" || n.plan.StateDir != "" || n.machine.WebhookDir == nil {
+		return n.plan.statePath(name), nil
+	}
+	directory, err := n.machine.WebhookDir(n.plan.Name)
+	if err != nil {
+		return "", err
+	}
+	n.log.Info("keeping unsent webhooks on disk", "directory", directory)
+	return filepath.Join(directory, name), statefile.MakeDirectory(directory)
 }
 
 func (n *Node) knowsEveryOrigin() bool {
@@ -62,25 +84,34 @@ func (n *Node) notLive(_ context.Context, streams []media.StreamID) ([]media.Str
 	}), nil
 }
 
+// originsGone reports whether the edge takes all of some origins for dead, and would call a stream that it does not know not live.
+func (n *Node) originsGone(_ context.Context, origins []string) (bool, error) {
+	anyAlive := slices.ContainsFunc(n.fleet.View().Alive, func(m fleet.Member) bool { return slices.Contains(origins, m.Name) })
+	return !anyAlive && n.lowest().Ready() && n.doubt(media.StreamID{}) == nil, nil
+}
+
 func (n *Node) reportSenders() (report webhook.Report) {
 	stats := n.origin.Stats()
 	for _, sender := range stats.Senders {
-		switch sender.State {
-		case signal.OnAir:
-			airing := webhook.Airing{Stream: sender.Stream, Origin: n.plan.Name, Since: sender.PlacedSince.UnixMilli(), Holder: sender.Holder.String()}
+		switch {
+		case sender.State == signal.Starting, sender.State == signal.StandingBy:
+			report.Waiting = append(report.Waiting, sender.Stream)
+		case !sender.Fresh():
+		case sender.Airs():
+			airing := webhook.Airing{
+				Stream: sender.Stream, Origin: n.plan.Name, Holder: sender.Holder.String(),
+				Since: sender.PlacedSince.UnixMilli(), Quiet: sender.SilentFor().Milliseconds(),
+			}
 			if sender.Rank.StandsBy {
 				airing.Priority = &sender.Rank.Priority
 			}
-			if sender.Fresh() {
-				report.OnAir = append(report.OnAir, airing)
-			}
-		case signal.Starting, signal.StandingBy:
-			report.Waiting = append(report.Waiting, sender.Stream)
-		default:
+			report.OnAir = append(report.OnAir, airing)
+		case sender.HoldsStream():
+			report.Silent = append(report.Silent, sender.Stream)
 		}
 	}
-	for stream, at := range stats.SignOffs {
-		report.Stopped = append(report.Stopped, webhook.Airing{Stream: stream, Since: at.UnixMilli()})
+	for stream, signOff := range stats.SignOffs {
+		report.Stopped = append(report.Stopped, webhook.Airing{Stream: stream, Since: signOff.OnAirSince.UnixMilli()})
 	}
 	return report
 }

@@ -27,8 +27,8 @@ const (
 type Stats struct {
 	Senders []SenderStats // those that have connected, by stream; the one on air first
 	Load    float64       // the share that they take of the processor time that there is for them
-	// SignOffs has the streams that their senders have lately ended on purpose, and when.
-	SignOffs map[media.StreamID]time.Time
+	// SignOffs has the streams that their senders have lately ended on purpose.
+	SignOffs map[media.StreamID]SignOff
 }
 
 // Standbys counts a stream's senders that stand by, and can take over in time.
@@ -58,6 +58,7 @@ type SenderStats struct {
 
 	PlacedSince time.Time // when it went on air, or began to stand by
 
+	mediaAt   mono.Time          // of its latest video or audio
 	outranks  bool               // it stands by only until it has proved steady
 	place     signal.SenderState // what the cascade has made of it, whatever its media does
 	placedAt  mono.Time
@@ -87,8 +88,21 @@ func (s SenderStats) SlowToStart() bool {
 	})
 }
 
+// HoldsStream reports whether the stream's place is this sender's, whatever its media does.
+func (s SenderStats) HoldsStream() bool { return s.place == signal.OnAir }
+
+// Airs reports whether viewers get the sender's video or its audio.
+func (s SenderStats) Airs() bool {
+	return s.State == signal.OnAir || s.HoldsStream() && s.SilentFor() <= stalledAfter
+}
+
+// SilentFor returns the time since the latest video or audio that these figures show.
+func (s SenderStats) SilentFor() time.Duration { return mono.Now().Sub(s.mediaAt) }
+
 // Fresh reports whether the figures can still be true. They cannot be just after the process has stood still.
-func (s SenderStats) Fresh() bool { return mono.Now().Sub(s.placedAt.Add(s.placedFor)) < stalledAfter }
+func (s SenderStats) Fresh() bool { return s.age() < stalledAfter }
+
+func (s SenderStats) age() time.Duration { return mono.Now().Sub(s.placedAt.Add(s.placedFor)) }
 
 func (s SenderStats) offAir() int {
 	if s.State == signal.OnAir {
@@ -150,7 +164,7 @@ func (s *sender) review(now mono.Time) {
 	s.health.reviewed = now
 	stats := &SenderStats{
 		Stream: s.stream, Address: s.address, Rank: s.rank, Trail: s.orders.Trail, PlacedSince: cmp.Or(placedSince, time.Now()),
-		State: state, QuietFor: quietFor, place: s.orders.State, outranks: s.orders.Outranks, placedAt: placedAt, placedFor: now.Sub(placedAt),
+		State: state, QuietFor: quietFor, mediaAt: now.Add(-quietFor), place: s.orders.State, outranks: s.orders.Outranks, placedAt: placedAt, placedFor: now.Sub(placedAt),
 		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: append(s.diagnoseUplink(now), s.diagnoseAsking(now)...),
 	}
 	for _, t := range s.tracks {
@@ -166,6 +180,8 @@ func (s *sender) review(now mono.Time) {
 		if t.slot != media.Audio {
 			figures.KeyframeInterval = s.gate.Interval(t.slot)
 			stats.Layers = append(stats.Layers, figures)
+		} else {
+			stats.mediaAt = max(stats.mediaAt, t.heard)
 		}
 		stats.Warnings = append(stats.Warnings, s.diagnose(now, t)...)
 	}

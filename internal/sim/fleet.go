@@ -81,6 +81,7 @@ func (w *world) start(l layout) {
 	for _, s := range w.servers() {
 		w.boot(s)
 	}
+	time.Sleep(w.headStart)
 	w.sender = w.publish(l.senderQuery)
 	time.Sleep(time.Second)
 }

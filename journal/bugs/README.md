@@ -408,6 +408,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [A log that nobody read stopped the node](unread-log.md)
 - [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)
+- [A webhook was sent before it was stored](webhook-sent-before-it-was-stored.md)
+- [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
+- [An end had a false reason or time, or came while the audio played](webhook-end-was-false.md)
+- [A dead idle origin delayed the webhook of an end](dead-idle-origin-delayed-an-end.md)
+- [A second origin's webhooks fell further and further behind](second-origins-webhooks-fell-behind.md)
 - [An unwatched stream whose video has not started can be listed first](unwatched-stream-without-video-listed-first.md)
 - [`up` left files behind and ignored the log flags](up-leftovers.md)
 - [`up` waited for a node that had ended](up-waits-for-an-ended-node.md)

@@ -28,7 +28,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | crowd-8 | The senders of a drained origin run into the doors' limit on publications, and are off the air for up to 7 s |
 | crowd-3 | An edge that sends 55% of its stated rate answers `full` to every viewer of a thin stream |
 | crowd-6 | At 1,600 HLS viewers on HTTP/2, a packager keeps breaking its earlier viewers' connections in the middle of requests, and refuses nobody |
-| crowd-5 | Once 2,048 streams have ended at an origin in two minutes, a sender's goodbye is reported as `sender-lost` |
 | gateway-3 | With `--ladder`, one SRT loss ends the video of an intra-refresh feed |
 | gateway-4 | Two SRT encoders keep displacing each other, and neither gets on air |
 | gateway-5 | A ladder's layer runs at 12 times its limit once the frame rate rises |
@@ -45,7 +44,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | gateway-18 | `/readyz` is 200 at a gateway that can check no token |
 | gateway-19 | An SRT caller with `tlpktdrop=0` is refused without a line in the log |
 | history-25 | While viewers cannot reach one of three edges, doors send it 4 in 10 newcomers. Stock ones get neither video nor a reason |
-| history-7 | A sender that crashes is reported as `stopped` |
 | history-23 | For 4 s after a heal, a live stream is not listed, and posts to it get `not-live` |
 | history-22 | A session that migrates in a split also gets a line that says `edge-failed` |
 | history-8 | A door that has started, and has not met the fleet, says 404 for sessions that play |
@@ -79,14 +77,7 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | packager-7 | Retention sets a replay's sequence numbers back to 0 |
 | packager-19 | A packager that is back at its address can still cause 404 (close to N67) |
 | state-24 | Step 2 of rotating the secret stops a stock hls.js player for good. |
-| state-7 | A stream never ends for the receiver if the only origin stops just after `stream.started`. |
-| state-8 | Two different ends get the same webhook `id`, so the receiver drops the real one. |
-| state-9 | After an outage of the only origin, an end has the restart's time, or is never sent. |
-| state-10 | A webhook says that a stream has ended while its audio plays on. |
-| state-20 | After a pause of its first origin, a sender that crashes is reported as `stopped`. |
 | state-21 | After an edge's death, the session log lacks the first frame's time and many layer seconds. |
-| state-15 | While another origin is dead, `stream.ended` takes 30 s. |
-| state-22 | A second origin sends each event 15 s after the one before, so its delay grows. |
 | state-18 | The session log says `moved` of sessions that were dropped. |
 | connect-1 | After two short outages of its own link, a covered Firefox viewer goes dark at one edge's death |
 | connect-2 | A burst over 50 Mbit/s costs a feed its standby for good, and a stale 413 later blocks its failover |

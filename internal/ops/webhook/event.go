@@ -43,6 +43,7 @@ type Airing struct {
 	Since    int64          `json:"since"` // by that origin's clock
 	Holder   string         `json:"holder"`
 	Priority *int           `json:"priority,omitempty"`
+	Quiet    int64          `json:"quiet,omitempty"` // in a report, how long ago it was last known to send; otherwise zero
 }
 
 func (a Airing) is(other Airing) bool { return a.Origin == other.Origin && a.Since == other.Since }
@@ -58,6 +59,19 @@ type Event struct {
 
 func (e Event) live() bool { return e.Type == Started || e.Type == Takeover }
 
+// sameState reports whether two events say the same of their stream: that it is off air, or that one session is on air.
+func (e Event) sameState(other Event) bool {
+	return e.live() == other.live() && (!e.live() || e.Airing.is(other.Airing))
+}
+
+// nextLiveType returns the type of the event for a session that goes on air after this event.
+func (e Event) nextLiveType() Type {
+	if e.live() {
+		return Takeover
+	}
+	return Started
+}
+
 // eventID hashes only facts that all origins see alike.
 func eventID(facts ...any) string {
 	sum := sha256.Sum256(fmt.Appendln(nil, facts...))
@@ -66,12 +80,9 @@ func eventID(facts ...any) string {
 
 // thenOnAir returns the event that follows this one, which may be the zero Event, when a session is seen on air.
 func (e Event) thenOnAir(now int64, airing Airing) Event {
-	next := Event{ID: eventID(airing.Stream, airing.Origin, airing.Since), Type: Started, At: airing.Since, Airing: airing}
+	next := Event{ID: eventID(airing.Stream, airing.Origin, airing.Since), Type: e.nextLiveType(), At: airing.Since, Airing: airing}
 	if airing.Since <= e.At { // the receiver may have had that ID with its earlier time, and must learn that the session outlasts this event
 		next.ID, next.At = eventID(e.ID, next.ID), max(now, e.At+1)
-	}
-	if e.live() {
-		next.Type = Takeover
 	}
 	return next
 }

@@ -7,7 +7,7 @@ import (
 )
 
 // This file is the tracker's queue. A stream's events go one at a time and in order, and no stream waits for another's.
-// An event leaves the queue only by its own ID. The delivery of a later one proves nothing, since its origin may never have had this one.
+// The delivery of a later event settles no earlier one, since its origin may never have had that.
 
 const (
 	// After a failure an event waits firstRetry, and then twice as long each time, up to longestRetry.
@@ -15,57 +15,44 @@ const (
 	// An event is given up after giveUpAfter, or when its stream has maxPending later ones.
 	giveUpAfter = 24 * time.Hour
 	maxPending  = 32
-	// maxSettled is how many settled events a stream remembers. An origin that has missed more may send a duplicate.
-	maxSettled = 2 * maxPending
 	// standInDelay is how long an origin leaves an event to each one before it. It outlasts an attempt that times out.
 	standInDelay = 15 * time.Second
 )
 
-// attempt is the state of the delivery of a stream's oldest pending event.
-type attempt struct {
-	waitingSince time.Time
-	retryAt      time.Time
-	backoff      time.Duration
-	underWay     bool
+// arrival is when a pending event came to this origin.
+type arrival struct {
+	at      time.Time
+	version uint64 // the tracker's
 }
 
-// enqueue puts an event in its place in the queue, unless it is there already or has been settled.
-func (t *tracker) enqueue(now time.Time, s *stream, event Event) {
-	if s.place(event.ID) >= 0 || slices.Contains(s.Settled, event.ID) {
+// attempts is the state of this origin's deliveries for one stream.
+type attempts struct {
+	failedID string // of the event that retryAt and backoff are for
+	retryAt  time.Time
+	backoff  time.Duration
+	underWay bool
+}
+
+// change is the only way to change a stream's events.
+func (t *tracker) change(now time.Time, s *stream, edit func()) {
+	before := s.clone()
+	edit()
+	for s.reconcile(); len(s.Pending) > maxPending; t.dropped++ {
+		s.settle(s.Pending[0])
+	}
+	if s.sameEvents(&before) {
 		return
 	}
-	if len(s.Pending) == 0 {
-		s.waitingSince = now
+	if t.touch(s); !s.Latest.sameID(before.Latest) {
+		s.latestAt, s.missingAt = now, time.Time{}
 	}
-	s.Pending = append(s.Pending, event)
-	slices.SortStableFunc(s.Pending, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
-	if t.changes++; len(s.Pending) > maxPending {
-		s.remove(s.Pending[0].ID)
-		t.dropped++
+	arrivals := map[string]arrival{}
+	for _, event := range s.Pending {
+		arrivals[event.ID] = cmp.Or(s.arrivals[event.ID], arrival{now, s.version})
 	}
-}
-
-// settle records that some origin has delivered an event, or has given it up.
-func (t *tracker) settle(now time.Time, s *stream, id string) {
-	if slices.Contains(s.Settled, id) {
-		return
+	if s.arrivals = arrivals; len(s.Pending) == 0 || s.Pending[0].ID != s.failedID {
+		s.attempts = attempts{underWay: s.underWay}
 	}
-	if s.place(id) == 0 {
-		s.attempt = attempt{waitingSince: now, underWay: s.underWay}
-	}
-	s.remove(id)
-	t.changes++
-}
-
-// place returns an event's index in the queue, or -1.
-func (s *stream) place(id string) int {
-	return slices.IndexFunc(s.Pending, func(e Event) bool { return e.ID == id })
-}
-
-// remove takes an event out of the queue, and keeps it from coming back with another origin's history.
-func (s *stream) remove(id string) {
-	s.Pending = slices.DeleteFunc(s.Pending, func(e Event) bool { return e.ID == id })
-	s.Settled = append(s.Settled[max(0, len(s.Settled)+1-maxSettled):], id)
 }
 
 // noteDelivered takes the IDs of events that other origins have delivered.
@@ -73,21 +60,27 @@ func (t *tracker) noteDelivered(now time.Time, ids map[string]bool) {
 	for _, s := range t.streams {
 		for _, event := range slices.Clone(s.Pending) {
 			if ids[event.ID] {
-				t.settle(now, s, event.ID)
+				t.change(now, s, func() { s.settle(event) })
 			}
 		}
 	}
 }
 
 // due begins the attempt that has been due longest, if any is. The rank is the number of origins that send before this one.
-func (t *tracker) due(now time.Time, rank int) (event Event, ok bool) {
+// Events that came after the stored version wait.
+func (t *tracker) due(now time.Time, rank int, stored uint64) (event Event, ok bool) {
 	var first *stream
+	var firstCame time.Time
 	for _, s := range t.streams {
-		if len(s.Pending) == 0 || s.underWay || now.Before(s.retryAt) || now.Sub(s.waitingSince) < time.Duration(rank)*standInDelay {
+		if len(s.Pending) == 0 || s.underWay || now.Before(s.retryAt) {
 			continue
 		}
-		if first == nil || cmp.Or(s.retryAt.Compare(first.retryAt), s.waitingSince.Compare(first.waitingSince)) < 0 {
-			first = s
+		came := s.arrivals[s.Pending[0].ID]
+		if came.version > stored || now.Sub(came.at) < time.Duration(rank)*standInDelay {
+			continue
+		}
+		if first == nil || cmp.Or(s.retryAt.Compare(first.retryAt), came.at.Compare(firstCame)) < 0 {
+			first, firstCame = s, came.at
 		}
 	}
 	if first == nil {
@@ -103,16 +96,15 @@ func (t *tracker) finish(now time.Time, event Event, delivered bool) {
 	if s == nil {
 		return
 	}
-	switch s.underWay = false; {
-	case delivered:
-		t.settle(now, s, event.ID)
-	case now.Sub(time.UnixMilli(event.At)) > giveUpAfter:
-		t.settle(now, s, event.ID)
+	if s.underWay = false; !delivered {
+		if now.Sub(time.UnixMilli(event.At)) <= giveUpAfter {
+			s.backoff = min(max(2*s.backoff, firstRetry), longestRetry)
+			s.failedID, s.retryAt = event.ID, now.Add(s.backoff)
+			return
+		}
 		t.dropped++
-	case len(s.Pending) > 0:
-		s.backoff = min(max(2*s.backoff, firstRetry), longestRetry)
-		s.retryAt = now.Add(s.backoff)
 	}
+	t.change(now, s, func() { s.settle(event) })
 }
 
 func (t *tracker) pending() (events int) {

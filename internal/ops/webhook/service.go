@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -19,19 +20,17 @@ import (
 )
 
 const (
-	reportCall  rpc.Method[struct{}, Report]  = "webhook-report"
-	historyCall rpc.Method[string, []History] = "webhook-histories"
+	reportCall rpc.Method[struct{}, Report] = "webhook-report"
 	// NotLiveCall asks an edge which of some streams it would tell a viewer are not live.
 	NotLiveCall rpc.Method[[]media.StreamID, []media.StreamID] = "not-live"
+	// GoneCall asks an edge whether it takes all of some origins for dead, and sees no sign of a split.
+	GoneCall rpc.Method[[]string, bool] = "origins-gone"
 
-	fileVersion   = 1
 	roundInterval = 500 * time.Millisecond
-	// A round that ends pauseThreshold after the last shows that the process has stood still. It is longer than a round's calls can take.
+	// A step of a round that takes pauseThreshold shows that the process has stood still. It is longer than the step's calls can take.
 	pauseThreshold = 10 * time.Second
 	// deliveredMemory is how long an origin tells the others of a delivery. One that has not asked for so long fetches the histories.
 	deliveredMemory = 2 * pauseThreshold
-	// pageEvents is about how many events one call carries.
-	pageEvents = 1000
 	// postsAtOnce is the most requests that an origin has open at the receiver.
 	postsAtOnce = 16
 	// witnessEdges are asked to confirm an end while an origin is silent.
@@ -57,12 +56,16 @@ type Service struct {
 	client   *http.Client
 	file     statefile.File[[]History]
 	disk     statefile.Health
-	followed map[string]bool // the origins with the same receiver that answered in the last round. Only Run uses it
+
+	// Only Run uses these.
+	followed  map[string]*uint64 // the origins with the same receiver that answered in the last round, and the version that each has been sent
+	lastWrite *write
 
 	mu        sync.Mutex
 	tracker   tracker
 	rank      int
-	roundAt   time.Time
+	stored    uint64    // the version up to which events may be sent
+	roundAt   time.Time // when a round last finished a step
 	posting   int
 	delivered map[string]time.Time // by ID
 	stats     Stats
@@ -89,6 +92,7 @@ func New(config Config) (*Service, error) {
 	s.tracker.adopt(time.Now(), kept)
 	reportCall.Handle(config.Calls, s.report)
 	historyCall.Handle(config.Calls, s.page)
+	shareCall.Handle(config.Calls, s.adopt)
 	return s, nil
 }
 
@@ -101,22 +105,8 @@ func (s *Service) report(context.Context, struct{}) (Report, error) {
 	return report, nil
 }
 
-// page returns the next histories after a stream's name. It is empty after the last.
-func (s *Service) page(_ context.Context, after string) (page []History, _ error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	events := 0
-	for _, history := range s.tracker.histories() {
-		if history.name() > after && events < pageEvents {
-			page, events = append(page, history), events+1+len(history.Pending)+len(history.Settled)
-		}
-	}
-	return page, nil
-}
-
 // Run sends webhooks until the context ends.
 func (s *Service) Run(ctx context.Context) {
-	go s.keepSaved(ctx)
 	go s.watchOwnSenders(ctx)
 	for range ticks(ctx, roundInterval) {
 		s.round(ctx)
@@ -136,26 +126,42 @@ func ticks(ctx context.Context, interval time.Duration) func(yield func() bool) 
 	}
 }
 
-// round asks all origins for their senders, and sends the events that are due.
+// round asks all origins for their senders, stores the events that follow, and sends those that are due.
 func (s *Service) round(ctx context.Context) {
-	began, origins := time.Now(), s.config.Running(fleet.Origin)
-	reports := peers.Call(ctx, s.config.Peers, origins, reportCall, struct{}{})
-	rank, delivered := s.followOthers(ctx, reports)
-	notLive := s.confirmEnds(ctx, len(reports) == len(origins))
-	if time.Since(began) > roundInterval/2 { // watchOwnSenders may have seen a later sender, which an old report would displace
-		reports[s.config.Name] = s.config.Senders()
+	found, origins, knowsFleet := survey{began: time.Now(), self: s.config.Name}, s.config.Running(fleet.Origin), s.config.KnowsFleet()
+	found.reports = peers.Call(ctx, s.config.Peers, origins, reportCall, struct{}{})
+	rank, delivered := s.followOthers(ctx, found.reports)
+	if found.whole = knowsFleet && len(found.reports) == len(origins); !found.whole {
+		found.notLive, found.othersGone = s.askEdges(ctx, peers.Silent(origins, found.reports))
 	}
+	if time.Since(found.began) > roundInterval/2 { // its own senders may have changed meanwhile
+		found.reports[s.config.Name] = s.config.Senders()
+	}
+	observed := s.step(ctx, func(now time.Time) {
+		s.tracker.observe(now, found)
+		s.tracker.noteDelivered(now, delivered)
+	})
+	if observed {
+		stored := s.store(ctx)
+		s.step(ctx, func(time.Time) {
+			s.rank, s.stored = rank, stored
+			s.startDue(ctx)
+		})
+	}
+}
+
+// step acts on what a round's calls have brought, with mu held. It reports false, and does not act, if they are stale or were cut short.
+func (s *Service) step(ctx context.Context, act func(now time.Time)) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	paused := now.Sub(s.roundAt) > pauseThreshold
-	if s.roundAt, s.rank = now, rank; paused || ctx.Err() != nil { // the reports are stale, or cut short
+	if s.roundAt = now; paused || ctx.Err() != nil {
 		s.followed = nil
-		return
+		return false
 	}
-	s.tracker.observe(now, reports, notLive)
-	s.tracker.noteDelivered(now, delivered)
-	s.startDue(ctx)
+	act(now)
+	return true
 }
 
 // watchOwnSenders notes this origin's senders while a round waits for silent nodes. One could otherwise come and go unseen.
@@ -177,13 +183,16 @@ func (s *Service) watchOwnSenders(ctx context.Context) {
 // followOthers takes note of the other origins that send to the same receiver.
 // It returns how many of them send before this one, and the IDs that they have delivered.
 func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (rank int, delivered map[string]bool) {
-	followed := map[string]bool{}
+	followed := map[string]*uint64{}
 	delivered = map[string]bool{}
 	for origin, report := range reports {
 		if origin == s.config.Name || report.Receiver != s.receiver {
 			continue
 		}
-		if followed[origin] = s.followed[origin] || s.adoptFrom(ctx, origin); origin < s.config.Name {
+		if shared := s.followed[origin]; shared != nil || s.adoptFrom(ctx, origin) {
+			followed[origin] = cmp.Or(shared, new(uint64))
+		}
+		if origin < s.config.Name {
 			rank++
 		}
 		for _, id := range report.Delivered {
@@ -194,46 +203,35 @@ func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (
 	return rank, delivered
 }
 
-// adoptFrom fetches an origin's histories, and reports whether it got them all.
-func (s *Service) adoptFrom(ctx context.Context, origin string) bool {
-	for after := ""; ; {
-		page, answered := peers.Call(ctx, s.config.Peers, []string{origin}, historyCall, after)[origin]
-		if len(page) == 0 {
-			return answered
-		}
-		s.mu.Lock()
-		s.tracker.adopt(time.Now(), page)
-		s.mu.Unlock()
-		after = page[len(page)-1].name()
-	}
-}
-
-// confirmEnds returns a test of whether a stream that is missing from the reports is off air. If an origin is silent,
-// it may be this one that is cut off. Then an edge must confirm the end, by the rules by which it tells viewers so.
-func (s *Service) confirmEnds(ctx context.Context, everyOriginAnswers bool) func(media.StreamID) bool {
+// askEdges asks a few edges about the streams that are missing from the reports, and about the origins that gave none.
+func (s *Service) askEdges(ctx context.Context, silent []string) (notLive []media.StreamID, gone bool) {
 	s.mu.Lock()
 	missing := s.tracker.missing()
 	s.mu.Unlock()
-	if len(missing) == 0 || everyOriginAnswers && s.config.KnowsFleet() {
-		return func(media.StreamID) bool { return true }
+	if len(missing) == 0 {
+		return nil, false
 	}
 	var edges []string
 	for _, edge := range fleet.Sample(slices.DeleteFunc(slices.Clone(s.config.Members().Alive), func(m fleet.Member) bool { return !m.Has(fleet.Edge) }), witnessEdges) {
 		edges = append(edges, edge.Name)
 	}
-	confirmed := map[media.StreamID]bool{}
-	for _, streams := range peers.Call(ctx, s.config.Peers, edges, NotLiveCall, missing[:min(len(missing), pageEvents)]) {
-		for _, id := range streams {
-			confirmed[id] = true
+	var both sync.WaitGroup
+	both.Go(func() {
+		for _, answer := range peers.Call(ctx, s.config.Peers, edges, GoneCall, silent) {
+			gone = gone || answer
 		}
+	})
+	for _, streams := range peers.Call(ctx, s.config.Peers, edges, NotLiveCall, missing[:min(len(missing), pageEvents)]) {
+		notLive = append(notLive, streams...)
 	}
-	return func(id media.StreamID) bool { return confirmed[id] }
+	both.Wait()
+	return notLive, gone && s.config.KnowsFleet()
 }
 
 // startDue is called with mu held.
 func (s *Service) startDue(ctx context.Context) {
 	for s.posting < postsAtOnce && ctx.Err() == nil {
-		event, ok := s.tracker.due(time.Now(), s.rank)
+		event, ok := s.tracker.due(time.Now(), s.rank, s.stored)
 		if !ok {
 			return
 		}
@@ -256,24 +254,6 @@ func (s *Service) deliver(ctx context.Context, event Event) {
 	s.posting--
 	s.tracker.finish(time.Now(), event, err == nil)
 	s.startDue(ctx)
-}
-
-// keepSaved writes the histories to disk when they have changed. No webhook waits for that.
-func (s *Service) keepSaved(ctx context.Context) {
-	var saved uint64
-	for range ticks(ctx, roundInterval) {
-		s.mu.Lock()
-		if changes := s.tracker.changes; changes != saved && s.file.Path != "" {
-			histories := s.tracker.histories()
-			s.mu.Unlock()
-			err := s.disk.Watch(func() error { return s.file.Save(histories) })
-			s.mu.Lock()
-			if err == nil {
-				saved = changes
-			}
-		}
-		s.mu.Unlock()
-	}
 }
 
 // Stats returns the origin's figures.

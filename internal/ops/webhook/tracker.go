@@ -15,38 +15,42 @@ const (
 	stopGrace = time.Second
 	// endedMemory is how long an end is remembered once it has been delivered, for an origin that comes back with old state.
 	endedMemory = time.Hour
+	// markInterval is how often it is stored that streams are still on air. After a restart, an end may be dated so much too early.
+	markInterval = 2 * time.Second
 )
 
 // Report is what one origin says of its senders.
 type Report struct {
 	OnAir   []Airing         `codec:",omitempty"`
 	Waiting []media.StreamID `codec:",omitempty"` // those with a sender that stands by or is starting
-	Stopped []Airing         `codec:",omitempty"` // Since is when a sender on air said goodbye
+	Stopped []Airing         `codec:",omitempty"` // the sessions that have lately said goodbye while on air
+	Silent  []media.StreamID `codec:",omitempty"` // those whose place a sender holds, although it sends nothing
 	// Receiver is a digest of its webhook's URL, and is empty if it has none. Delivered has the IDs of the events that it has lately delivered there.
 	Receiver  string   `codec:",omitempty"`
 	Delivered []string `codec:",omitempty"`
 }
 
-// History is what a tracker knows of one stream. Origins store it, and pass it to each other.
-type History struct {
-	Latest  Event    `json:"latest"`
-	Pending []Event  `json:"pending,omitempty"` // oldest first
-	Settled []string `json:"settled,omitempty"` // the IDs of the last events that were delivered or given up
-}
-
 // stream is a History, and the state of this origin's own work on it.
 type stream struct {
 	History
-	onAirAt   time.Time // when it was last seen on air
-	missingAt time.Time // the first round since then; zero while it is on air
-	attempt
+	version   uint64             // the tracker's, when the History last changed
+	latestAt  time.Time          // when Latest came to this origin
+	missingAt time.Time          // the first round since it was last seen on air; zero while it is
+	arrivals  map[string]arrival // of the pending events, by ID
+	attempts
 }
 
 // tracker turns the origins' reports into events, and holds those until they are delivered. It does no I/O.
 type tracker struct {
-	streams map[media.StreamID]*stream
-	changes uint64 // of any History
-	dropped uint64 // events that were given up
+	streams  map[media.StreamID]*stream
+	version  uint64    // it rises with each change that is to be stored
+	markedAt time.Time // when the streams on air last counted as changed
+	dropped  uint64    // events that were given up
+}
+
+func (t *tracker) touch(s *stream) {
+	t.version++
+	s.version = t.version
 }
 
 func (t *tracker) stream(id media.StreamID) *stream {
@@ -59,97 +63,130 @@ func (t *tracker) stream(id media.StreamID) *stream {
 	return t.streams[id]
 }
 
-// sighting is what one round has shown of a stream.
-type sighting struct {
-	onAir     Airing // the newest; zero if there is none
-	waiting   bool
-	stoppedAt int64
+// survey is what one round has found out.
+type survey struct {
+	began   time.Time
+	self    string            // this origin's name. Its report is new, and the others' may be as old as the round
+	reports map[string]Report // of the origins that answered, by name
+	whole   bool              // no other origin can be running
+	// Otherwise it may be this origin that is cut off, and edges must confirm an end.
+	notLive    []media.StreamID // an edge would tell viewers that these are not live
+	othersGone bool             // an edge takes the origins that did not answer for dead, and sees no sign of a split
 }
 
-func sight(reports map[string]Report) map[media.StreamID]sighting {
+// sighting is what one round has shown of a stream.
+type sighting struct {
+	onAir           Airing // the newest; zero if there is none
+	waiting, silent bool
+	goodbye         bool // from the session of the stream's latest event
+}
+
+func (t *tracker) sight(reports map[string]Report) map[media.StreamID]sighting {
 	all := map[media.StreamID]sighting{}
-	for _, report := range reports {
+	note := func(id media.StreamID, edit func(*sighting)) {
+		seen := all[id]
+		edit(&seen)
+		all[id] = seen
+	}
+	for origin, report := range reports {
 		for _, airing := range report.OnAir {
-			if seen := all[airing.Stream]; cmp.Or(cmp.Compare(airing.Since, seen.onAir.Since), cmp.Compare(airing.Origin, seen.onAir.Origin)) > 0 {
-				seen.onAir = airing
-				all[airing.Stream] = seen
+			if newest := all[airing.Stream].onAir; cmp.Or(cmp.Compare(airing.Since, newest.Since), cmp.Compare(airing.Origin, newest.Origin)) > 0 {
+				note(airing.Stream, func(seen *sighting) { seen.onAir = airing })
 			}
 		}
 		for _, id := range report.Waiting {
-			seen := all[id]
-			seen.waiting = true
-			all[id] = seen
+			note(id, func(seen *sighting) { seen.waiting = true })
 		}
-		for _, stop := range report.Stopped {
-			seen := all[stop.Stream]
-			seen.stoppedAt = max(seen.stoppedAt, stop.Since)
-			all[stop.Stream] = seen
+		for _, id := range report.Silent {
+			note(id, func(seen *sighting) { seen.silent = true })
+		}
+		for _, stop := range report.Stopped { // releases up to 0.7.0 give the time of the goodbye as Since
+			if s := t.streams[stop.Stream]; s != nil && origin == s.Latest.Airing.Origin && stop.Since >= s.Latest.Airing.Since {
+				note(stop.Stream, func(seen *sighting) { seen.goodbye = true })
+			}
 		}
 	}
 	return all
 }
 
-// observe takes one round: the reports of the origins that answered, by name.
-// notLive reports whether a stream that none of them has on air is known to be on air nowhere else.
-func (t *tracker) observe(now time.Time, reports map[string]Report, notLive func(media.StreamID) bool) {
-	seen := sight(reports)
-	for id, sighted := range seen {
-		if sighted.onAir.Origin == "" {
-			continue
-		}
-		s := t.stream(id)
-		if s.onAirAt, s.missingAt = now, (time.Time{}); !s.Latest.live() || !s.Latest.Airing.is(sighted.onAir) {
-			t.add(now, s, s.Latest.thenOnAir(now.UnixMilli(), sighted.onAir))
+// observe takes one round.
+func (t *tracker) observe(now time.Time, round survey) {
+	sightings := t.sight(round.reports)
+	for id, seen := range sightings {
+		if seen.onAir.Origin != "" {
+			t.stream(id)
 		}
 	}
+	mark := now.Sub(t.markedAt) >= markInterval
 	for id, s := range t.streams {
-		_, answered := reports[s.Latest.Airing.Origin]
-		switch {
-		case seen[id].onAir.Origin != "":
-		case !s.Latest.live():
-			if len(s.Pending) == 0 && now.Sub(time.UnixMilli(s.Latest.At)) > endedMemory {
-				delete(t.streams, id)
+		switch seen := sightings[id]; {
+		case seen.onAir.Origin != "":
+			if t.noteOnAir(now, s, seen.onAir, round); mark {
+				t.touch(s)
 			}
-		case s.missingAt.IsZero():
-			s.missingAt = now
-		case notLive(id):
-			t.endIfDue(now, s, seen[id], answered)
+		case s.Latest.live():
+			t.noteMissing(now, s, seen, round)
+		case len(s.Pending) == 0 && now.Sub(time.UnixMilli(s.Latest.At)) > endedMemory:
+			delete(t.streams, id)
 		}
+	}
+	if mark {
+		t.markedAt = now
 	}
 }
 
-// observeOwn takes this origin's report alone. That can show only that a session is newer than all of its stream's events.
-func (t *tracker) observeOwn(now time.Time, own Report) {
-	for _, airing := range own.OnAir {
-		s := t.stream(airing.Stream)
-		if airing.Since > s.Latest.At {
-			t.add(now, s, s.Latest.thenOnAir(now.UnixMilli(), airing))
-		}
-		if s.Latest.live() && s.Latest.Airing.is(airing) {
-			s.onAirAt, s.missingAt = now, time.Time{}
-		}
+func (t *tracker) noteOnAir(now time.Time, s *stream, airing Airing, round survey) {
+	heardAt := round.began.UnixMilli() - airing.Quiet
+	if airing.Origin == round.self {
+		heardAt = now.UnixMilli() - airing.Quiet
 	}
+	airing.Quiet = 0
+	last, lastOnAir := s.Latest, time.UnixMilli(s.OnAirAt)
+	if !last.live() || !last.Airing.is(airing) {
+		_, answered := round.reports[last.Airing.Origin]
+		longGone := now.Sub(lastOnAir) > endGrace
+		// The reports may be older than the latest event. Or another origin may still see a newer session, which this one cannot.
+		if s.latestAt.After(round.began) && airing.Since <= last.At || last.live() && airing.Since <= last.Airing.Since && !answered && !longGone {
+			return
+		}
+		t.change(now, s, func() {
+			// No origin was running to see this outage.
+			if last.live() && round.whole && s.OnAirAt != 0 && longGone && time.UnixMilli(airing.Since).Sub(lastOnAir) > endGrace {
+				s.add(s.end(SenderLost))
+			}
+			s.add(s.Latest.thenOnAir(now.UnixMilli(), airing))
+		})
+	}
+	s.OnAirAt, s.missingAt = max(s.OnAirAt, heardAt), time.Time{}
 }
 
-func (t *tracker) endIfDue(now time.Time, s *stream, seen sighting, originAnswers bool) {
+func (t *tracker) noteMissing(now time.Time, s *stream, seen sighting, round survey) {
+	if seen.goodbye && !s.Goodbye {
+		s.Goodbye = true
+		t.touch(s)
+	}
+	s.missingAt = cmp.Or(s.missingAt, now)
+	s.OnAirAt = cmp.Or(s.OnAirAt, now.UnixMilli())
 	reason, grace := SenderLost, endGrace
-	if seen.stoppedAt >= s.Latest.Airing.Since {
-		if reason = Stopped; !seen.waiting {
-			grace = stopGrace
-		}
-	} else if !originAnswers {
+	if _, answered := round.reports[s.Latest.Airing.Origin]; !answered {
 		reason = OriginLost
 	}
-	if now.Sub(s.missingAt) >= grace {
-		t.add(now, s, s.Latest.thenEnded(cmp.Or(s.onAirAt, s.missingAt).UnixMilli(), reason))
+	if s.Goodbye && !seen.waiting {
+		grace = stopGrace
+	}
+	offAir := round.whole || seen.silent && round.othersGone || slices.Contains(round.notLive, s.Latest.Airing.Stream)
+	if offAir && now.Sub(s.missingAt) >= grace {
+		t.change(now, s, func() { s.add(s.end(reason)) })
 	}
 }
 
-// add takes an event that this origin has worked out.
-func (t *tracker) add(now time.Time, s *stream, event Event) {
-	s.Latest = event
-	t.changes++
-	t.enqueue(now, s, event)
+// observeOwn takes this origin's report alone. That can show only that a session is newer than all of its stream's events, or still on air.
+func (t *tracker) observeOwn(now time.Time, own Report) {
+	for _, airing := range own.OnAir {
+		if s := t.stream(airing.Stream); airing.Since > s.Latest.At || s.Latest.live() && s.Latest.Airing.is(airing) {
+			t.noteOnAir(now, s, airing, survey{began: now})
+		}
+	}
 }
 
 // missing returns the streams that have been on air, were not in the last round, and have yet to end.
@@ -162,31 +199,21 @@ func (t *tracker) missing() (ids []media.StreamID) {
 	return ids
 }
 
-// histories returns all, in the order of their streams' names.
-func (t *tracker) histories() (all []History) {
+// changedSince returns the histories that have changed since a version, in the order of their streams' names.
+func (t *tracker) changedSince(version uint64) (changed []History) {
 	for _, s := range t.streams {
-		all = append(all, History{s.Latest, slices.Clone(s.Pending), slices.Clone(s.Settled)})
+		if s.version > version {
+			changed = append(changed, s.clone())
+		}
 	}
-	slices.SortFunc(all, func(a, b History) int { return cmp.Compare(a.name(), b.name()) })
-	return all
+	slices.SortFunc(changed, func(a, b History) int { return cmp.Compare(a.name(), b.name()) })
+	return changed
 }
 
-func (h History) name() string { return h.Latest.Airing.Stream.String() }
-
-// adopt merges in the histories from its disk, or from an origin that it has not been following.
-// Afterwards it holds every event that either had pending, and that neither has settled.
+// adopt merges in the histories from its disk, or from another origin.
 func (t *tracker) adopt(now time.Time, histories []History) {
 	for _, other := range histories {
 		s := t.stream(other.Latest.Airing.Stream)
-		for _, id := range other.Settled {
-			t.settle(now, s, id)
-		}
-		for _, event := range other.Pending {
-			t.enqueue(now, s, event)
-		}
-		if other.Latest.At > s.Latest.At {
-			s.Latest = other.Latest
-			t.changes++
-		}
+		t.change(now, s, func() { s.merge(other) })
 	}
 }

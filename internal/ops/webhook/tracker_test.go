@@ -16,13 +16,13 @@ func meet() (first, second *tracker, earlier Event) {
 	now := time.UnixMilli(9000)
 	sees := func(origin string, since int64) *tracker {
 		seen := new(tracker)
-		seen.observe(now, map[string]Report{origin: {OnAir: []Airing{{Stream: game, Origin: origin, Since: since}}}}, nil)
+		seen.observe(now, survey{began: now, reports: map[string]Report{origin: {OnAir: []Airing{{Stream: game, Origin: origin, Since: since}}}}})
 		return seen
 	}
 	first, second = sees("origin-1", 1000), sees("origin-2", 8000)
 	earlier = first.streams[game].Latest
-	first.adopt(now, second.histories())
-	second.adopt(now, first.histories())
+	first.adopt(now, second.changedSince(0))
+	second.adopt(now, first.changedSince(0))
 	return first, second, earlier
 }
 
@@ -36,7 +36,7 @@ func TestAnOriginKeepsUnsentEventsThatAnotherNeverHad(t *testing.T) {
 // See journal/bugs/unsent-webhooks-are-replaced.md.
 func TestAnEventIsSentAlthoughAnotherOriginDeliversALaterOneFirst(t *testing.T) {
 	first, second, earlier := meet()
-	sent, _ := second.due(time.Now(), 0)
+	sent, _ := second.due(time.Now(), 0, second.version)
 	first.noteDelivered(time.Now(), map[string]bool{sent.ID: true})
 	if sent != earlier && !slices.Contains(first.streams[game].Pending, earlier) {
 		t.Errorf("nobody has sent %+v, and it is no longer pending", earlier)
@@ -48,19 +48,19 @@ func TestEveryEventIsDeliveredWhateverOriginsMiss(t *testing.T) {
 	for seed := range uint64(500) {
 		random, now := rand.New(rand.NewPCG(seed, 0)), time.UnixMilli(1e6)
 		origins := []*tracker{{}, {}, {}}
-		made, delivered := map[string]bool{}, map[string]bool{}
+		made, delivered := map[Event]bool{}, map[string]bool{}
 		var report Report
-		var latest Event // by its timestamp, at the receiver
+		var received []Event // the first of each ID
 		observe := func(origin *tracker) {
-			origin.observe(now, map[string]Report{"origin": report}, func(media.StreamID) bool { return true })
+			origin.observe(now, survey{began: now, reports: map[string]Report{"origin": report}, whole: true})
 			if s := origin.streams[game]; s != nil {
-				made[s.Latest.ID] = true
+				made[s.Latest] = true
 			}
 		}
 		deliver := func(origin *tracker) {
-			if event, due := origin.due(now, 0); due {
-				if !delivered[event.ID] && event.At > latest.At {
-					latest = event
+			if event, due := origin.due(now, 0, origin.version); due {
+				if !delivered[event.ID] {
+					received = append(received, event)
 				}
 				delivered[event.ID] = true
 				origin.finish(now, event, true)
@@ -70,7 +70,7 @@ func TestEveryEventIsDeliveredWhateverOriginsMiss(t *testing.T) {
 			now = now.Add(4 * time.Second)
 			switch origin, choice := origins[random.IntN(3)], random.IntN(10); {
 			case step >= 60:
-				origin.adopt(now, origins[random.IntN(3)].histories())
+				origin.adopt(now, origins[random.IntN(3)].changedSince(0))
 				observe(origin)
 				deliver(origin)
 			case choice == 0:
@@ -78,7 +78,7 @@ func TestEveryEventIsDeliveredWhateverOriginsMiss(t *testing.T) {
 			case choice == 1:
 				report.OnAir = nil
 			case choice == 2:
-				origin.adopt(now, origins[random.IntN(3)].histories())
+				origin.adopt(now, origins[random.IntN(3)].changedSince(0))
 			case choice == 3:
 				origin.noteDelivered(now, delivered)
 			case choice <= 5:
@@ -87,11 +87,22 @@ func TestEveryEventIsDeliveredWhateverOriginsMiss(t *testing.T) {
 				observe(origin)
 			}
 		}
-		if len(delivered) != len(made) {
-			t.Fatalf("seed %d: %d of %d events were delivered", seed, len(delivered), len(made))
+		received = append(received, Event{})
+		slices.SortFunc(received, byTime)
+		for event := range made {
+			if !delivered[event.ID] && !isNeedless(event, received) {
+				t.Fatalf("seed %d: %+v is not among %+v", seed, event, received)
+			}
 		}
+		latest := received[len(received)-1]
 		if live := report.OnAir != nil; latest.live() != live || live && !latest.Airing.is(report.OnAir[0]) {
 			t.Fatalf("seed %d: the receiver goes by %+v, and on air is %+v", seed, latest, report.OnAir)
 		}
 	}
+}
+
+// isNeedless reports whether the receiver already has an event's state for its time, or the event is an end that the next one rules out.
+func isNeedless(event Event, received []Event) bool {
+	next, _ := slices.BinarySearchFunc(received, event, byTime)
+	return received[next-1].sameState(event) || !event.live() && next < len(received) && received[next].Type != Started
 }

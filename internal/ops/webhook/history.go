@@ -1,0 +1,159 @@
+package webhook
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// maxSettled is how many IDs of settled events a stream remembers. An origin that has missed more may send a duplicate.
+	maxSettled = 2 * maxPending
+	// maxPast is how many of those events it remembers whole. A pending event that is older than all of them is sent as it is.
+	maxPast = 8
+)
+
+// History is what an origin knows of one stream. Origins store it, and pass it to each other.
+// An event is settled once some origin has delivered it, or has given it up.
+type History struct {
+	Latest  Event    `json:"latest"`              // it gives the stream's state, and the next event follows from it
+	Pending []Event  `json:"pending,omitempty"`   // oldest first
+	Past    []Event  `json:"past,omitempty"`      // the latest settled events, oldest first
+	Settled []string `json:"settled,omitempty"`   // the IDs of those, and of earlier ones
+	OnAirAt int64    `json:"on_air_at,omitempty"` // when any origin last saw Latest's session on air; zero if that is not known
+	Goodbye bool     `json:"goodbye,omitempty"`   // that session has said goodbye
+}
+
+func (h *History) name() string { return h.Latest.Airing.Stream.String() }
+
+func (h *History) size() int { return 1 + len(h.Pending) + len(h.Past) + len(h.Settled) }
+
+func (h *History) clone() History {
+	clone := *h
+	clone.Pending, clone.Past, clone.Settled = slices.Clone(h.Pending), slices.Clone(h.Past), slices.Clone(h.Settled)
+	return clone
+}
+
+// sameEvents reports whether two histories have the same latest and pending events. A change in either is news for other origins.
+func (h *History) sameEvents(other *History) bool {
+	return byTime(h.Latest, other.Latest) == 0 && slices.CompareFunc(h.Pending, other.Pending, byTime) == 0
+}
+
+func byTime(a, b Event) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.ID, b.ID)) }
+
+func (e Event) sameID(other Event) bool { return e.ID == other.ID }
+
+// insert puts an event in its place. Of two with one ID, the earlier stays.
+func insert(events []Event, event Event) []Event {
+	if i := slices.IndexFunc(events, event.sameID); i < 0 {
+		events = append(events, event)
+	} else if event.At < events[i].At {
+		events[i] = event
+	}
+	slices.SortFunc(events, byTime)
+	return events
+}
+
+// add makes an event the latest.
+func (h *History) add(event Event) {
+	h.Latest, h.OnAirAt, h.Goodbye = event, 0, false
+	h.enqueue(event)
+}
+
+func (h *History) enqueue(event Event) {
+	if !slices.Contains(h.Settled, event.ID) {
+		h.Pending = insert(h.Pending, event)
+	}
+}
+
+func (h *History) settle(event Event) {
+	h.settleID(event.ID)
+	h.Past = insert(h.Past, event)
+	h.Past = h.Past[max(0, len(h.Past)-maxPast):]
+}
+
+func (h *History) isPast(event Event) bool { return slices.ContainsFunc(h.Past, event.sameID) }
+
+// settleID takes an event out of the queue, and keeps it from coming back with another origin's history.
+func (h *History) settleID(id string) {
+	h.Pending = slices.DeleteFunc(h.Pending, Event{ID: id}.sameID)
+	if !slices.Contains(h.Settled, id) {
+		h.Settled = append(h.Settled[max(0, len(h.Settled)+1-maxSettled):], id)
+	}
+}
+
+// end returns the event that ends Latest's session. The reason counts unless the session has said goodbye.
+func (h *History) end(reason Reason) Event {
+	if h.Goodbye {
+		reason = Stopped
+	}
+	return h.Latest.thenEnded(h.OnAirAt, reason)
+}
+
+// events returns the past and the pending ones in the order of their timestamps, as the receiver will have them.
+func (h *History) events() []Event {
+	return slices.SortedFunc(slices.Values(slices.Concat(h.Past, h.Pending)), byTime)
+}
+
+// merge takes in another origin's history.
+func (h *History) merge(other History) {
+	if len(other.Past) == 0 && slices.Contains(other.Settled, other.Latest.ID) { // releases up to 0.7.0 keep no Past
+		h.settle(other.Latest)
+	}
+	for _, id := range other.Settled {
+		h.settleID(id)
+	}
+	for _, event := range other.Past {
+		h.settle(event)
+	}
+	for _, event := range other.Pending {
+		h.enqueue(event)
+	}
+	earlier := other
+	if byTime(other.Latest, h.Latest) > 0 {
+		earlier = *h
+		h.Latest, h.OnAirAt, h.Goodbye = other.Latest, other.OnAirAt, other.Goodbye
+	}
+	if earlier.Latest.sameID(h.Latest) {
+		h.OnAirAt, h.Goodbye = max(h.OnAirAt, earlier.OnAirAt), h.Goodbye || earlier.Goodbye
+	}
+	// An origin that never knew of the earlier session has reported a start after it, and no end.
+	events := h.events()
+	if i := slices.IndexFunc(events, earlier.Latest.sameID); i >= 0 && i+1 < len(events) && earlier.Latest.live() {
+		end, next := earlier.end(OriginLost), events[i+1]
+		needed := h.isPast(next) || next.At-end.At > endGrace.Milliseconds() // otherwise that start becomes a takeover
+		if next.Type == Started && needed && end.At < next.At && !next.Airing.is(end.Airing) {
+			h.enqueue(end)
+		}
+	}
+}
+
+// reconcile makes the pending events fit the others, since origins that were apart may have counted the same outage differently.
+// Afterwards the last event has the stream's state, a start follows each end, and no event repeats the one before it.
+// Only events that are both settled can break that.
+func (h *History) reconcile() {
+	events := h.events()
+	if n := len(events); n > 0 && !events[n-1].sameState(h.Latest) { // the receiver has had Latest's ID with an earlier time
+		h.Latest.ID, h.Latest.At = eventID(events[n-1].ID, h.Latest.ID), h.Latest.At+1
+		h.enqueue(h.Latest)
+		events = h.events()
+	}
+	var kept []Event
+	var before Event
+	for i, event := range events {
+		if !h.isPast(event) {
+			repeats := before.ID != "" && before.sameState(event)
+			contradicted := i+1 < len(events) && h.isPast(events[i+1]) && !event.live() && events[i+1].Type != Started
+			if repeats || contradicted {
+				continue
+			}
+			if before.ID != "" && event.live() {
+				event.Type = before.nextLiveType()
+			}
+			if kept = append(kept, event); event.sameID(h.Latest) {
+				h.Latest.Type = event.Type
+			}
+		}
+		before = event
+	}
+	h.Pending = kept
+}

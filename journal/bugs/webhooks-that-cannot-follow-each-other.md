@@ -1,0 +1,17 @@
+# Two origins sent webhooks that cannot follow each other
+
+State: fixed
+
+Found by: a model tester that checked clients' records against the promises
+
+**How it shows.** After faults of origins, `stream.takeover` followed `stream.ended`. One end could also come twice, under two IDs.
+
+**Cause.** Origins look at different moments, so one counted an outage as an end and a start, and the other as a takeover. The start and the takeover share an ID, so the receiver had the takeover, and 15 s later the end. An ID depends on the event before it, so later ends differed too.
+
+**The fix.** Origins [pass on each event before they send it](webhook-sent-before-it-was-stored.md). After every change, `History.reconcile` fits the pending events to the last eight settled ones. It drops an event that repeats the state before it, and an end that a delivered event rules out. It gives a live event its type by the one before it. A session that only a dead origin knew gets its end when that origin is back.
+
+**What cannot be fixed.** Two origins that both reach the receiver, and not each other, cannot know what the other has sent. They would have to send nothing. The manual says that their events interleave, and the state is right after the heal.
+
+**Cost.** An outage that only one origin counted is not reported if the other's takeover was delivered first.
+
+**Tests.** `TestATakeoverNeverFollowsAnEnd`, `TestOriginsThatWereApartReportOneEndOnce`, `TestASessionThatOnlyADeadOriginKnewGetsItsEnd`, and the schedule `webhooks-at-random`.
