@@ -32,13 +32,26 @@ func copyDirectory(d *directory.Directory, last *liveList) *liveList {
 	return &liveList{d.Version(), d.All()}
 }
 
-// Listed returns every live stream of a fleet with so many that an edge carries only those that it has
-// subscribed to. In any other fleet it returns nil. The slice is shared and must not be changed.
-func (n *Node) Listed() []wire.Listing {
+// Directory returns every live stream that an edge knows of. The slice is shared and must not be changed.
+func (n *Node) Directory() []wire.Listing {
 	if live := n.current().live; live != nil {
 		return live.listings
 	}
 	return nil
+}
+
+// Listed is Directory in a fleet with so many streams that an edge carries only those that it has subscribed to. In any other fleet it returns nil.
+func (n *Node) Listed() []wire.Listing {
+	if !n.current().selective {
+		return nil
+	}
+	return n.Directory()
+}
+
+// ServedElsewhere reports whether another node has a stream that the edge has tried to fetch.
+func (n *Node) ServedElsewhere(stream media.StreamID) (served bool) {
+	n.locked(func(now mono.Time) { served = n.edge.ServedElsewhere(now, stream) })
+	return served
 }
 
 // Fetch subscribes an edge to the streams that a viewer asks for. It waits until those that are live and were not

@@ -45,6 +45,9 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 			streams[i] = id(wanted.Stream)
 		}
 		e.node.lowest().Fetch(streams, func(stream media.StreamID) bool { return e.Live(stream) != nil })
+		if err := e.checkFetched(streams); err != nil && !request.Partial {
+			return signal.Grant{}, err
+		}
 	}
 	grant, err := e.Edge.Watch(request)
 	if err == nil {
@@ -61,12 +64,31 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 	return grant, err
 }
 
+// checkFetched refuses a viewer if some of its streams have come, and one that other nodes have has not.
+func (e knowingEdge) checkFetched(streams []media.StreamID) error {
+	missing := slices.DeleteFunc(slices.Clone(streams), func(id media.StreamID) bool { return e.Publication(id) != nil })
+	if len(missing) == len(streams) {
+		return nil
+	}
+	for _, id := range missing {
+		if e.node.state() == status.Ready && e.node.lowest().ServedElsewhere(id) {
+			refusal := signal.Refuse(signal.Unavailable, "%s is live, but does not reach this edge", id.Stream)
+			refusal.Partial = true
+			return refusal
+		}
+	}
+	return nil
+}
+
 // listing lists the live streams, and says whether the edge would know of all.
 func (n *Node) listing(broadcasts []string) (frontdoor.Listing, error) {
 	n.awaitFleet(func() bool { return len(n.lowest().Streams()) == 0 })
+	partial := n.lowest().MayMissStreams() // before the list, which may be newer
 	streams, audioOnly, err := n.liveStreams(broadcasts...)
-	_, hidden := n.fleet.HiddenOrigin()
-	return frontdoor.Listing{Streams: streams, AudioOnly: audioOnly, Partial: hidden || n.lowest().MayMissStreams() || n.unjoined(), Draining: n.drain.begun.Load()}, err
+	if err != nil {
+		return frontdoor.Listing{}, err
+	}
+	return frontdoor.Listing{Streams: streams, AudioOnly: audioOnly, Partial: partial || n.doubt(media.StreamID{}) != nil, Draining: n.drain.begun.Load()}, nil
 }
 
 // awaitFleet holds a request for something that is missing, while it is too soon for an origin that knows of no fleet to take itself for the whole of it.
@@ -82,9 +104,15 @@ func (n *Node) unjoined() bool {
 		return true
 	}
 	if n.fleet.Alone() {
-		return n.dialled()
+		return len(n.trees) == 0 || n.dialled()
 	}
 	return !n.fleet.Joined()
+}
+
+// mayLackMembers reports whether nodes may be running that are not in the member list, even as absent.
+func (n *Node) mayLackMembers() bool {
+	_, hidden := n.fleet.HiddenOrigin()
+	return hidden || n.unjoined()
 }
 
 // dialled reports whether a node in another process has linked to this one.
@@ -95,6 +123,7 @@ func (n *Node) dialled() bool {
 }
 
 // doubt returns a *signal.Refusal if the stream may be live though the edge has nothing of it, and otherwise nil.
+// Offers, lists, posts and webhooks all rest on it. The zero StreamID stands for any stream that the edge does not list.
 func (n *Node) doubt(id media.StreamID) error {
 	if n.unjoined() {
 		return health.Unjoined(id)

@@ -243,16 +243,16 @@ func TestAStreamIsListedOnlyOnceItCanBeWatched(t *testing.T) {
 			publication.Poll(election.Sending{})
 			return len(n.lowest().Streams()) == 1 && n.edge.Publication(game) != nil
 		})
-		if listed() {
-			t.Error("an edge lists it before it has had a keyframe")
+		if !listed() {
+			t.Error("a door that seats its viewers on another edge does not list it")
 		}
 		if edge := servedBy(); edge != "all" {
 			t.Errorf("a viewer was seated on %q, which has no keyframe", edge)
 		}
 		publication.Deliver(&media.Frame{Codec: media.H264, Key: true, Position: position + 3000, Payloads: [][]byte{{0x65, 0x88}}}, 0)
-		c.eventually("the cold edge lists it", func() bool { publication.Poll(election.Sending{}); return listed() })
+		c.eventually("the cold edge has the keyframe", func() bool { publication.Poll(election.Sending{}); return n.edge.Live(game) != nil })
 		if edge := servedBy(); edge != "cold" {
-			t.Errorf("the cold edge lists it, and a viewer was seated on %q", edge)
+			t.Errorf("the cold edge has a keyframe, and a viewer was seated on %q", edge)
 		}
 	})
 }

@@ -37,7 +37,7 @@ func (n *Node) unaccounted(edge string) bool {
 	return !lost || lostAt > tree.FedAt()
 }
 
-// liveStreams lists the streams that an offer would be granted, and those of them whose senders have offered no video.
+// liveStreams lists the streams that are on air or between two senders, and those of them whose senders have offered no video.
 // Streams with audio and video come first, as the likeliest main pictures, and audio alone last. If broadcasts are named, it lists only theirs.
 func (n *Node) liveStreams(broadcasts ...string) (streams, audioOnly []media.StreamID, err error) {
 	if !n.lowest().Ready() {
@@ -65,7 +65,7 @@ func (n *Node) liveStreams(broadcasts ...string) (streams, audioOnly []media.Str
 			add(stream.ID, p.Audio().Rate() > 0, !p.SoundOnly(), p.AwaitsPicture())
 		}
 	}
-	for _, listing := range n.lowest().Listed() {
+	for _, listing := range n.lowest().Directory() {
 		if !carried[listing.Stream] {
 			add(listing.Stream, listing.HasAudio, !listing.NoVideo, !listing.AudioOnly)
 		}

@@ -162,6 +162,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Clients drifted away from the address that they were given](drifting-through-doors.md)
 - [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
+- [Streams that ended together stayed listed](ended-streams-stayed-listed.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)
 - [The pages gave false reasons and states](false-states-on-the-pages.md)
 - ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)
@@ -229,6 +230,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A list that was written again and again never took full effect](list-never-settles.md)
 - [A listener lost its sound whenever another stream went live](listener-cut-by-new-stream.md)
 - [A listener stays at an interim edge](listener-stays-in-the-interim.md)
+- [An edge that lacked a stream answered for the whole fleet](lists-ignored-doubt.md)
+- [A live stream was unlisted while an edge had no frame of it](lists-lacked-streams-between-frames.md)
 - [A nearly empty edge that stopped hearing its viewers kept them for 7 s](lone-viewer-on-a-deaf-edge.md)
 - [In a long group, a newcomer got `not-live`, or a session without a picture](long-groups.md)
 - [After an outage of over 32,768 packets the picture never came back](long-outage.md)
@@ -256,6 +259,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender without markers was asked for a packet after each frame](needless-nacks.md)
 - [Half of ffmpeg 8.0's starts failed with a bad certificate](negative-serial.md)
 - [One lost keyframe request kept a sender off the air for good](never-asked-again.md)
+- [A door that had not met its fleet said that sessions did not exist](new-door-denied-sessions.md)
 - [An edge's viewers get no backups in its first half second](new-edge-has-no-backups.md)
 - [A new relay had nothing from before its fetch](new-relay-lacked-earlier-chunks.md)
 - [Beside a silent machine, a page whose stream had ended never found the next](next-stream-never-found.md)
@@ -339,6 +343,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
 - [RTMP's first parameter sets overwrote newer ones](rtmp-header-overwrites-sets.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
+- [An edge seated a viewer although it could not fetch one of its streams](seated-without-a-fetched-stream.md)
 - [Seats were miscounted](seats-miscounted.md)
 - [A second encoder was taken for a restart of the first](second-encoder-taken-for-a-restart.md)
 - [Viewers who migrate to a busy edge during a surge freeze a second time](second-freeze-after-a-migration.md)
@@ -367,6 +372,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two drains in a row cost a stream with sound a whole group](sound-passes-the-picture.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [A mover got a keyframe twice if the sound trailed a sparse picture](sound-trails-a-sparse-picture.md)
+- [A split that came in two steps was not suspected](split-in-two-steps.md)
 - [A split went on though its edges had only crashed, and for ever in a fleet of two](split-outlasts-its-signs.md)
 - [A viewer who had migrated to an earlier edge waited out its stagger without a picture](stagger-in-the-interim.md)
 - [Keyframes went out with the parameter sets of another size](stale-parameter-sets.md)

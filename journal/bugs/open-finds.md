@@ -7,21 +7,11 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 
 | Id | What happens |
 |---|---|
-| access-1 | One cut link makes doors list a live stream as absent, and refuse its timed messages as `not-live` |
-| access-2 | Doors that cannot call four edges fail `/readyz` and `/streams` while other edges seat everyone, and the player does not start |
-| access-8 | A door that has not reached the fleet since its start answers 404 for live sessions |
 | access-9 | Viewers who wait for one broadcast use up the join credits, and empty edges refuse newcomers to a live one |
 | access-11 | `spillway publish` can exit before any goodbye has left, if its session's door is gone |
 | access-17 | `Watch` without `Wait` returns a dead door's connection error in place of the refusal |
 | access-15 | Five answers differ from docs/http.md |
-| cascade-2 | Streams that have ended stay listed as live, with no fault |
-| cascade-3 | With over 8 streams, a stream is `not-live` and unlisted during a takeover |
-| cascade-10 | A door whose edge is cut from one origin lists a live broadcast as empty |
-| cascade-11 | After a split that comes in two steps, a stream that is being watched is `not-live` |
-| cascade-15 | With over 8 streams, an edge that cannot get one of a viewer's streams seats that viewer |
 | cascade-12 | A killed node that had another list of voters goes on blocking keyframe requests |
-| cascade-8 | When the fleet falls to 8 streams or fewer, lists lack live streams for a moment |
-| crowd-7 | One of two relays dies or loses the origin, and a packager that records 100 streams of 6 Mbit/s loses seconds of pictures from many recordings |
 | crowd-9 | With 20 streams, a rolling restart of two relays freezes viewers for 3 to 5 s |
 | crowd-1 | When its newest viewers cost more than the others, an overloaded edge also ends its oldest sessions, and then gives their room to the newest |
 | crowd-2 | A backup with a few viewers of a thick stream ends a quarter of a dead edge's thin sessions, although it has room for all |
@@ -44,9 +34,7 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | gateway-18 | `/readyz` is 200 at a gateway that can check no token |
 | gateway-19 | An SRT caller with `tlpktdrop=0` is refused without a line in the log |
 | history-25 | While viewers cannot reach one of three edges, doors send it 4 in 10 newcomers. Stock ones get neither video nor a reason |
-| history-23 | For 4 s after a heal, a live stream is not listed, and posts to it get `not-live` |
 | history-22 | A session that migrates in a split also gets a line that says `edge-failed` |
-| history-8 | A door that has started, and has not met the fleet, says 404 for sessions that play |
 | history-10 | N11 |
 | history-11 | N12 |
 | history-12 | N13 |

@@ -22,13 +22,16 @@ const (
 	closedLife = 2 * time.Second
 )
 
-// Directory lists every stream that the node has a feed of, or that one of its parents lists. Its zero value is empty.
+// Directory lists every stream that the node has a feed or a waiting sender of, or that one of its parents lists. Its zero value is empty.
 type Directory struct {
 	entries map[media.StreamID]*entry
 	log     []change // in order of number
 	version int64    // the number of the latest change
 	live    int
 	closed  []*Replica // oldest first
+
+	waiting Replica        // stands for an origin's waiting senders
+	awaited []wire.Listing // what they list
 }
 
 type entry struct {
@@ -71,6 +74,11 @@ func (d *Directory) Lists(stream media.StreamID) bool {
 	return e != nil && !e.Ended
 }
 
+// Airs reports whether a stream is live, and not merely awaited.
+func (d *Directory) Airs(stream media.StreamID) bool {
+	return d.Lists(stream) && !d.entries[stream].Awaited
+}
+
 // All returns the live streams.
 func (d *Directory) All() []wire.Listing {
 	all := make([]wire.Listing, 0, d.live)
@@ -94,6 +102,24 @@ func (d *Directory) Streams(yield func(media.StreamID) bool) {
 // Put sets the node's own listing of a stream, or removes it if it has Ended.
 func (d *Directory) Put(listing wire.Listing) { d.put(nil, listing) }
 
+// SetAwaited replaces the listings of an origin's waiting senders.
+func (d *Directory) SetAwaited(listings []wire.Listing) {
+	if slices.Equal(listings, d.awaited) {
+		return
+	}
+	stays := map[media.StreamID]bool{}
+	for _, listing := range listings {
+		stays[listing.Stream] = true
+		d.put(&d.waiting, listing)
+	}
+	for _, old := range d.awaited {
+		if !stays[old.Stream] {
+			d.put(&d.waiting, wire.Listing{Stream: old.Stream, Ended: true})
+		}
+	}
+	d.awaited = listings
+}
+
 // Apply takes changes from a parent. It skips those that the replica has, and those that follow a gap.
 func (d *Directory) Apply(from *Replica, changes []wire.Change) {
 	for _, c := range changes {
@@ -113,8 +139,8 @@ func (d *Directory) put(from *Replica, listing wire.Listing) {
 	if e.sources = slices.DeleteFunc(e.sources, func(s source) bool { return s.replica == from }); !listing.Ended {
 		e.sources = append(e.sources, source{from, listing})
 	}
-	for _, s := range e.sources { // the latest word counts, from a source that still hears the origin if there is one
-		if best.Ended || !s.listing.Orphaned {
+	for _, s := range e.sources { // the latest word counts, from a source that still hears an origin, and best the one on air
+		if best.Ended || !s.listing.Orphaned && (!s.listing.Awaited || best.Orphaned) {
 			best = s.listing
 		}
 	}

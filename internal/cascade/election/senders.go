@@ -293,6 +293,17 @@ func (o *Senders) Claims(now mono.Time) (list []wire.Claim) {
 	return list
 }
 
+// Awaited lists the streams that a sender here is waiting to continue. Such a stream stays live through a takeover.
+func (o *Senders) Awaited(now mono.Time) (list []wire.Listing) {
+	for _, s := range o.all {
+		if s.waiting() && now.Sub(s.contest.CarriedAt) < feed.LongestGroup {
+			alone := s.arrivals.audioOnly()
+			list = append(list, wire.Listing{Stream: s.record.Stream, Awaited: true, Tracks: wire.Tracks{HasAudio: s.contest.HasAudio, NoVideo: alone, AudioOnly: alone}})
+		}
+	}
+	return list
+}
+
 // live reports whether the fleet carries a stream, as far as the origin knows.
 func (o *Senders) live(now mono.Time, r *catalog.Record) bool {
 	c := o.contests.Of(r)

@@ -102,6 +102,12 @@ func (s *Served) From(now mono.Time, origin string) bool {
 	return slices.ContainsFunc(s.catalog.Records(), func(r *catalog.Record) bool { return s.best.Of(r).stands(now) && s.best.Of(r).origin == origin })
 }
 
+// Has reports whether a stream is served.
+func (s *Served) Has(now mono.Time, stream media.StreamID) bool {
+	r := s.catalog.Find(stream)
+	return r != nil && s.best.Of(r).stands(now)
+}
+
 // Monitor judges whether a relay or an edge is fed: it reaches an origin, and lacks nothing that its viewers would get elsewhere.
 type Monitor struct {
 	// Joining says that the node has yet to learn of its fleet, as in topology.Standing.
@@ -207,7 +213,7 @@ func (m *Monitor) awaitsOrigins(now mono.Time, p *upstream.Parent) bool {
 func (m *Monitor) awaitsStreams(now mono.Time) bool {
 	return m.parents.DirectoryIsPartial(now) || m.feeds.Selective() && slices.ContainsFunc(m.feeds.Wanted(), func(r *catalog.Record) bool {
 		f := m.feeds.Of(r)
-		return m.feeds.Directory.Lists(r.Stream) && (f == nil || now.Sub(f.CaughtUpAt()) > readyWithin)
+		return m.feeds.Directory.Airs(r.Stream) && (f == nil || now.Sub(f.CaughtUpAt()) > readyWithin)
 	})
 }
 

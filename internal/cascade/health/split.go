@@ -45,6 +45,35 @@ type Split struct {
 type silence struct {
 	lostWith  []string  // the edges that fell silent when it did, and still are
 	stoppedAt mono.Time // when it was last known not to be running
+
+	// A split may come in two steps: the origin falls silent here, and the edges that still reach it follow much later.
+	servedAt mono.Time    // when it was last known to serve viewers elsewhere
+	aliveAt  mono.Time    // or to be alive in gossip
+	vanished []loads.Edge // the edges that have lately fallen silent while that was so
+	partedAt mono.Time    // when that last ceased to be so
+}
+
+// undecided reports whether edges may be about to count as lost with the origin. Their loads can outlast the word that it serves them.
+func (s *silence) undecided(now mono.Time) bool {
+	return len(s.vanished) > 0 || now.Sub(s.servedAt) < loads.Life
+}
+
+// noteHearsay takes a round in which the origin is silent. Once others no longer say that it is alive, the edges that went shortly before count as lost with it.
+func (s *silence) noteHearsay(now mono.Time, alive bool, vanished []loads.Edge, givenUp []string) {
+	if alive {
+		s.aliveAt = now
+	}
+	if now.Sub(s.aliveAt) < loads.Life {
+		s.vanished = append(s.vanished, vanished...)
+	}
+	s.vanished = slices.DeleteFunc(s.vanished, func(edge loads.Edge) bool { return now.Sub(edge.At) > givenUpWithin })
+	if alive || now.Sub(s.aliveAt) > givenUpWithin {
+		return
+	}
+	for _, edge := range s.vanished {
+		s.lostWith = append(s.lostWith, edge.Name)
+	}
+	s.lostWith, s.vanished, s.partedAt = append(s.lostWith, givenUp...), nil, s.aliveAt
 }
 
 // NewSplit returns a Split that has seen no sign of one.
@@ -64,11 +93,17 @@ func (s *Split) Note(now mono.Time, vanished []loads.Edge, givenUp []string) {
 				state.lostWith = append(state.lostWith, edge.Name)
 			}
 		}
-		if silent > splitAfter && silent < givenUpWithin && state.stoppedAt < origin.ReachedAt {
-			state.lostWith = append(state.lostWith, givenUp...)
+		if silent > splitAfter && state.stoppedAt < origin.ReachedAt {
+			if silent < givenUpWithin {
+				state.lostWith = append(state.lostWith, givenUp...)
+			}
+			if s.monitor.served.From(now, origin.Name) {
+				state.servedAt = now
+			}
+			state.noteHearsay(now, !origin.Absent || state.servedAt == now, vanished, givenUp)
 		}
-		if silent < originSilence || silent > splitFor || origin.Unlisted || origin.ReachedAt == 0 {
-			state.lostWith = nil
+		if silent < originSilence || now.Sub(max(origin.ReachedAt, state.partedAt)) > splitFor || origin.Unlisted || origin.ReachedAt == 0 {
+			state = silence{stoppedAt: state.stoppedAt}
 		}
 		slices.Sort(state.lostWith)
 		state.lostWith = slices.DeleteFunc(slices.Compact(state.lostWith), func(edge string) bool {
@@ -153,12 +188,13 @@ func (s *Split) Side(now mono.Time) Side {
 }
 
 // Doubt returns a *signal.Refusal if the stream may be live although the edge has nothing of it, and otherwise nil.
+// For the zero StreamID, which no node knows, it says whether there may be any stream that the edge does not list.
 func (s *Split) Doubt(now mono.Time, stream media.StreamID) error {
 	m := s.monitor
 	if f := m.feeds.Of(m.feeds.Catalog.Find(stream)); f.Live() && f.Starved() {
 		return signal.Refuse(signal.Unavailable, "%s is being sent, but does not get through from origin %s", stream.Stream, f.Origin())
 	}
-	if m.feeds.Selective() && m.feeds.Directory.Lists(stream) {
+	if m.feeds.Directory.Lists(stream) {
 		return signal.Refuse(signal.Unavailable, "%s is live, but has not reached this edge yet", stream.Stream)
 	}
 	if m.parents.DirectoryIsPartial(now) {
@@ -168,7 +204,7 @@ func (s *Split) Doubt(now mono.Time, stream media.StreamID) error {
 		return Unjoined(stream)
 	}
 	for _, origin := range m.parents.Origins() {
-		if unanswered(now, origin) {
+		if state := s.origins[origin]; unanswered(now, origin) || state.undecided(now) {
 			return signal.Refuse(signal.Unavailable, "the edge has no word from origin %s, which may have %s", origin.Name, stream.Stream)
 		}
 	}

@@ -80,7 +80,8 @@ func (o *Origin) Tick(now mono.Time) (next mono.Time) {
 		o.edges.NextRound(now)
 		o.senders.NoteSplit(now, o.edges.AnyParted(func(origin string) bool { return origin != o.self.Name }))
 		o.audiences.nextRound(now)
-		o.feeds.Directory.Tidy(now, o.feeds.Directory.Version())
+		o.feeds.Directory.SetAwaited(o.senders.Awaited(now))
+		o.feeds.Directory.Tidy(now, o.children.Acknowledged())
 		o.children.ReviewUplink(now, o.Ready(now))
 	}
 	if beat {

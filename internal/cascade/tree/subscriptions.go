@@ -71,9 +71,9 @@ const (
 	Fetched               // they have just come. If they had no keyframe, the sender is being asked for one
 )
 
-// Subscribe has the edge fetch a stream that a viewer has asked for, if it is live.
+// Subscribe has the edge fetch a stream that a viewer has asked for, if it is live, or has been and may still be.
 func (e *Edge) Subscribe(now mono.Time, stream media.StreamID) Fetch {
-	if !e.feeds.Directory.Lists(stream) {
+	if !e.feeds.Directory.Lists(stream) && (e.feeds.Catalog.Find(stream) == nil || e.Doubt(now, stream) == nil) {
 		return Settled
 	}
 	e.subscriptions.renew(now, stream)
@@ -99,16 +99,16 @@ func (e *Edge) Subscribed(now mono.Time) map[media.StreamID]bool {
 	return settled
 }
 
-// Directory returns the live streams that the edge may not be carrying. It is nil in a fleet that is not selective.
-func (e *Edge) Directory() *directory.Directory {
-	if !e.feeds.Selective() {
-		return nil
-	}
-	return &e.feeds.Directory
-}
+// Directory returns the live streams, whether or not the edge carries them.
+func (e *Edge) Directory() *directory.Directory { return &e.feeds.Directory }
 
-// DirectoryIsPartial reports whether the edge is still learning which streams are live.
-func (e *Edge) DirectoryIsPartial(now mono.Time) bool { return e.parents.DirectoryIsPartial(now) }
+// Selective reports whether the edge carries only the streams that it subscribes to.
+func (e *Edge) Selective() bool { return e.feeds.Selective() }
+
+// ServedElsewhere reports whether another node has a stream that the edge subscribes to, and that is not known to have ended.
+func (e *Edge) ServedElsewhere(now mono.Time, stream media.StreamID) bool {
+	return e.served.Has(now, stream) && e.Doubt(now, stream) != nil
+}
 
 func (e *Edge) ownAudiences() []affinity.Audience { return e.subscriptions.audiences }
 

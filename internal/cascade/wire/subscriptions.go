@@ -61,6 +61,7 @@ type Listing struct {
 	Stream   media.StreamID
 	Ended    bool // the entry is to be removed
 	Orphaned bool // there has lately been no word from its origin
+	Awaited  bool // no publication is known, only a sender that waits to continue the stream
 	Tracks
 }
 
@@ -79,7 +80,7 @@ type Change struct {
 
 func (l *Change) code(c *framing.Coder) {
 	codeStream(&l.Stream, c)
-	c.Flags(&l.Ended, &l.Orphaned, &l.HasAudio, &l.AudioOnly, &l.NoVideo)
+	c.Flags(&l.Ended, &l.Orphaned, &l.HasAudio, &l.AudioOnly, &l.NoVideo, &l.Awaited)
 	framing.Number(c, &l.After)
 	framing.Number(c, &l.Number)
 }

@@ -30,7 +30,7 @@ var (
 		&Request{Publication: 7, Ranges: []Range{{1, 2}, {10, 60}}},
 		&Beat{
 			Children: 3, Audiences: []affinity.Audience{{Stream: heard.Stream, Size: 1500}}, Asks: []media.StreamID{heard.Stream}, Selective: true, Partial: true, Unlisted: true, Arbitrate: true, Directory: 9, Served: []Served{{Stream: heard.Stream, Bare: true}},
-			Changes: []Change{{Listing{heard.Stream, true, false, Tracks{HasAudio: true, NoVideo: true, AudioOnly: false}}, 4, 9}}, Offers: []Offer{{Heard: heard, Bare: true, Tracks: Tracks{AudioOnly: true}}},
+			Changes: []Change{{Listing{heard.Stream, true, false, true, Tracks{HasAudio: true, NoVideo: true, AudioOnly: false}}, 4, 9}}, Offers: []Offer{{Heard: heard, Bare: true, Tracks: Tracks{AudioOnly: true}}},
 		},
 		&Report{Arbiter: true, Audiences: []affinity.Audience{{Stream: heard.Stream, Size: 30}}, Directory: 4, Demand: Demand{Scope: AllOffers, Resumes: []Resume{{7, 9}}, Wants: []media.StreamID{heard.Stream}}, Selective: true, OnAir: []OnAir{{Heard: heard, Bare: true, Available: true}}},
 		&Report{RTT: 90 * time.Millisecond, Late: 80 * time.Millisecond},

@@ -15,6 +15,8 @@ type streamList struct {
 	Commentaries []Commentary `json:"commentaries,omitempty"`
 	// HLS holds the base URLs of packagers, or of the CDNs in front of them.
 	HLS []string `json:"hls,omitempty"`
+	// Partial says that a part of the fleet is out of reach, and may have other streams.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Commentary is a stream of audio alone whose name gives its language.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/affinity"
@@ -39,6 +40,7 @@ type Config struct {
 	Unaccounted     func(edge string) bool                     // whether it might have room though the hints do not say so
 	Draining        func() bool
 	HasFleetsSecret func() bool // whether the node is known to have the secret that its fleet signs with
+	MayLackMembers  func() bool // whether nodes may be running that Members does not name
 	Packager        Packager    // nil unless the node is one
 	Log             *slog.Logger
 
@@ -56,6 +58,7 @@ type Door struct {
 	limits                   *limits
 	sessionPace              *sessionPace
 	lineup                   *lineup
+	lastLister               atomic.Pointer[string] // the edge whose list was last taken
 	refusals, senderRefusals tally
 	unheard                  unheard
 }
@@ -116,7 +119,7 @@ func (d *Door) ready(w http.ResponseWriter, _ *http.Request) {
 		signal.Refuse(signal.Draining, "the node is being emptied").Write(w)
 	} else if err := d.config.Tokens.Doubt(); err != nil {
 		signal.AsRefusal(err).Write(w)
-	} else if live, err := d.lineup.of(""); err != nil {
+	} else if live, err := d.lineup.of(noBroadcast); err != nil {
 		signal.AsRefusal(err).Write(w)
 	} else if live.Draining {
 		signal.Refuse(signal.Draining, "the edges that answer this door are being emptied").Write(w)
@@ -168,7 +171,7 @@ func allowAnyOrigin(header http.Header) {
 	header.Set("Access-Control-Allow-Origin", "*")
 	header.Set("Access-Control-Expose-Headers",
 		"Location, ETag, Link, Retry-After, Accept-Post, Accept-Patch, WWW-Authenticate, "+
-			"Spillway-Edge, Spillway-Origin, Spillway-Resume, Spillway-Only, Spillway-Ticket, Spillway-Not-Live, Spillway-Keyless, Spillway-Min-Bitrate, Spillway-Stagger")
+			"Spillway-Edge, Spillway-Origin, Spillway-Origins, Spillway-Resume, Spillway-Only, Spillway-Ticket, Spillway-Not-Live, Spillway-Keyless, Spillway-Min-Bitrate, Spillway-Stagger")
 	header.Set("Cache-Control", "no-store")
 }
 

@@ -82,9 +82,6 @@ func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	if !utf8.ValidString(text) || strings.Contains(text, "\x00") {
 		return signal.Refuse(signal.BadRequest, "a message must be text in UTF-8, with no zero byte")
 	}
-	if live, err := d.lineup.of(stream.Broadcast); err == nil && !live.Partial && !slices.Contains(live.Streams, stream) {
-		return signal.Refuse(signal.NotLive, "nobody is sending %s", stream.Stream)
-	}
 	post := posting{door: d, stream: stream, origins: d.presentOrigins(), deadline: came.Add(postLife)}
 	post.survey(r.Context())
 	taken, err := post.order(r.Context(), timed.Message{Serial: uint64(came.UnixMicro()), Text: strings.TrimPrefix(text, "\ufeff")})
@@ -135,9 +132,6 @@ func (p *posting) survey(ctx context.Context) {
 
 // order gives the message to its owner. If two origins are on air, as in a split, every door picks the same one.
 func (p *posting) order(ctx context.Context, message timed.Message) (timed.Copy, error) {
-	if len(p.states) == 0 || ctx.Err() != nil || time.Until(p.deadline) <= 0 {
-		return timed.Copy{}, p.unavailable()
-	}
 	owner, copied, mixed := "", message.Serial, false
 	if len(p.states) < len(p.origins) {
 		copied = 0 // a copy must leave no gap, since origins compare only their latest
@@ -148,10 +142,13 @@ func (p *posting) order(ctx context.Context, message timed.Message) (timed.Copy,
 			owner = origin
 		}
 	}
-	if owner == "" && mixed {
-		return p.offerToPreviousRelease(ctx, message)
-	} else if owner == "" {
+	switch {
+	case owner == "" && p.door.lineup.denies(p.stream):
+		return timed.Copy{}, signal.Refuse(signal.NotLive, "nobody is sending %s", p.stream.Stream)
+	case owner == "" && !mixed, ctx.Err() != nil, time.Until(p.deadline) <= 0:
 		return timed.Copy{}, p.unavailable()
+	case owner == "":
+		return p.offerToPreviousRelease(ctx, message)
 	}
 	post := timed.Post{Stream: p.stream, Message: message, By: p.states[owner].deadline, Earlier: p.lackedBy(owner), Copied: copied}
 	answer := <-askOrigins(ctx, p.door, []string{owner}, time.Until(p.deadline), orderMessageCall, post)

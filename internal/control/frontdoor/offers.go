@@ -55,6 +55,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	came := mono.Now()
 	message, err := d.checkLastSession(r.Context(), signal.PublishRequest{Stream: id, Rank: rank})
 	if err != nil {
 		return err
@@ -63,7 +64,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	// begins with its first keyframe, and the sender never sees that answer.
 	fled, apart := items(r.URL.Query(), "avoid"), r.URL.Query().Has("apart")
 	origin, reply, err := d.origins.Place(r.Context(), d.fleeing(fled, fleet.Origin, placement.Offer{
-		Prefer: d.known(r.URL.Query().Get("origin"), fleet.Origin),
+		Prefer: d.known(r.URL.Query().Get("origin"), fleet.Origin), Came: came,
 		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
 			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, From: d.senderAddress(r), Message: message, Label: label, ApartFrom: apartFrom, ExactMarkers: exact, Holder: holder, Offer: offer})
 		},

@@ -45,7 +45,7 @@ func callNode[Request, Reply any](ctx context.Context, d *Door, node, id string,
 		}
 	}
 	switch {
-	case errors.Is(err, rpc.ErrUnknownNode):
+	case errors.Is(err, rpc.ErrUnknownNode) && !d.config.MayLackMembers():
 		err = errNoSession
 	case err != nil && !signal.IsRefusal(err):
 		err = signal.Refuse(signal.Unavailable, "the node that holds the session does not answer")

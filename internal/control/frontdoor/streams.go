@@ -1,16 +1,15 @@
 package frontdoor
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -20,9 +19,8 @@ const (
 	lineupLife = 200 * time.Millisecond
 	// inquiriesPerSecond bounds how often a door asks the edges.
 	inquiriesPerSecond = 10
-	// lineupSources is how many edges are asked at once, so that a dead one delays nobody.
-	lineupSources = 4
-	lineupWithin  = 800 * time.Millisecond
+	// noBroadcast is asked for to learn only whether an edge answers.
+	noBroadcast = ""
 )
 
 // Listing is the live streams of some broadcasts, each broadcast's main picture first.
@@ -91,7 +89,7 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 		w.Header().Set("Spillway-Only", caller.scope.Stream)
 	}
 	w.Header().Set("Content-Type", jsonType)
-	_ = json.NewEncoder(w).Encode(streamList{names, Commentaries(broadcast, names, live.AudioOnly), d.hlsServers(r)}) // fails only if the client has gone
+	_ = json.NewEncoder(w).Encode(streamList{names, Commentaries(broadcast, names, live.AudioOnly), d.hlsServers(r), live.Partial}) // fails only if the client has gone
 	return nil
 }
 
@@ -112,6 +110,12 @@ func (l *lineup) of(broadcast string) (Listing, error) {
 	return q.listing, q.err
 }
 
+// denies reports whether an edge that would know of a stream does not list it.
+func (l *lineup) denies(stream media.StreamID) bool {
+	live, err := l.of(stream.Broadcast)
+	return err == nil && !live.Partial && !slices.Contains(live.Streams, stream)
+}
+
 // inquire waits for its turn, gets the answer, and forgets it once it is stale.
 func (l *lineup) inquire(q *inquiry) {
 	time.Sleep(l.pace.Reserve().Delay())
@@ -127,43 +131,4 @@ func (l *lineup) inquire(q *inquiry) {
 			delete(l.inquiries, broadcast)
 		}
 	})
-}
-
-// askForStreams asks this node if it is a fed edge, and otherwise takes the first answer of a few others, passing over those that drain.
-func (d *Door) askForStreams(request listingRequest) (Listing, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), lineupWithin)
-	defer cancel()
-	if d.known(d.config.Name, fleet.Edge) != "" {
-		if streams, err := streamsCall.Call(ctx, d.config.Calls, d.config.Name, request); err == nil {
-			return streams, nil
-		}
-	}
-	edges := d.candidates(fleet.Edge, d.config.Hints()) // hints come first: the emptiest of the edges lately heard of
-	edges = edges[:min(len(edges), lineupSources)]
-	answers := make(chan Listing, len(edges))
-	var calls sync.WaitGroup
-	for _, edge := range edges {
-		calls.Go(func() {
-			if streams, err := streamsCall.Call(ctx, d.config.Calls, edge.Name, request); err == nil {
-				answers <- streams
-			}
-		})
-	}
-	go func() {
-		calls.Wait()
-		close(answers)
-	}()
-	var streams Listing
-	var err error = signal.Refuse(signal.Unavailable, "no edge that reaches an origin answers")
-	for streams = range answers {
-		if err = nil; !streams.Draining {
-			break
-		}
-	}
-	if err != nil && d.config.Packager != nil { // its viewers need no edge
-		if streams.Streams, streams.AudioOnly = d.config.Packager.Live(); len(streams.Streams) > 0 {
-			streams.Partial, err = true, nil
-		}
-	}
-	return streams, err
 }

@@ -80,6 +80,7 @@ func (w *world) randomSchedule(fleet func() shape, fault func() (heal func())) {
 	}
 	w.run(w.upTo(2*time.Second) + 100*time.Millisecond)
 	w.addViewers()
+	w.requireNoFalseDenial()
 
 	var healed time.Duration
 	for range 1 + w.random.IntN(8) {
@@ -99,6 +100,7 @@ func (w *world) randomSchedule(fleet func() shape, fault func() (heal func())) {
 	for _, v := range w.viewers {
 		w.require(w.now.Sub(v.arrivedAt) < time.Second, "a viewer of %s on %s has no picture", v.stream, v.edge.Name)
 	}
+	w.requireEndsToBeKnown()
 }
 
 // randomFault begins a fault, and returns what ends it.
