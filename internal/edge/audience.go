@@ -20,6 +20,30 @@ type visit struct {
 	superseded atomic.Bool  // another session has been opened on its seat
 	end        atomic.Pointer[audience.End]
 	final      atomic.Pointer[audience.Detail]
+
+	// These belong to the shard, and describe the latest history that was taken for the backups.
+	toldAt    mono.Time
+	toldLayer int
+}
+
+// A backup's state can be half a minute old. It is renewed sooner for the session's line, but not so often that a crowd's joins or changes of layer would double the leases.
+const retellFirstPicture, retellLayer = 2 * time.Second, 10 * time.Second
+
+// history returns the one for the backups.
+func (v *visit) history() audience.History {
+	history := v.History()
+	v.toldAt, v.toldLayer = mono.Now(), history.Layer
+	return history
+}
+
+// retellAbout reports whether the backups should hear that the main picture has a layer.
+func (v *visit) retellAbout(now mono.Time, layer int) bool {
+	age := now.Sub(v.toldAt)
+	due := v.toldAt != 0 && layer != v.toldLayer && (age > retellLayer || v.toldLayer < 0 && age > retellFirstPicture)
+	if due {
+		v.toldAt = now // in case it has no backups to tell
+	}
+	return due
 }
 
 // endsAs notes why the session is about to end. The first reason stands.
@@ -42,7 +66,7 @@ func (s standby) visit(viewer audience.Viewer, m backup.Migration) *audience.Vis
 func (s standby) registerLoss(m backup.Migration) {
 	lost := &lostViewer{End: audience.EdgeFailed}
 	if m.Planned {
-		lost.End = audience.Moved
+		lost.End = audience.Closed
 	}
 	for _, wanted := range s.viewing.Request.Streams {
 		lost.Streams = append(lost.Streams, audience.Stream{Name: wanted.Stream, Layer: -1})
@@ -87,8 +111,10 @@ func (v *viewer) endVisit(now mono.Time) {
 		detail.End = audience.EdgeFailed
 	case !conn.Owned():
 		detail.End = audience.Migrated
-	case v.departure.leaveBy != 0:
+	case v.departure.hadRoom && v.session.PeerLeft(): // as our clients do once their next session plays
 		detail.End = audience.Moved
+	case v.departure.leaveBy != 0:
+		detail.End = audience.Closed
 	case v.visit.superseded.Load() && v.seating.seat.holders.Load() > 1:
 		detail.End = audience.Replaced
 	case v.session.PeerLeft():

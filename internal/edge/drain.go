@@ -39,6 +39,7 @@ type departure struct {
 	soundUntil mono.Time // its session then lasts this long for the audio, even if the video has ended
 	seekFrom   mono.Time // it is not handed over for a stream that it lacks any earlier
 	drained    bool      // it is to be told with its next picture
+	hadRoom    bool      // other edges had some when it was told
 	seeking    bool      // it is one of the edge's seekers
 }
 
@@ -157,7 +158,7 @@ func (v *viewer) depart(now mono.Time) {
 	if v.departure.leaveBy != 0 {
 		return
 	}
-	v.departure.leaveBy = now.Add(drainLimit)
+	v.departure.leaveBy, v.departure.hadRoom = now.Add(drainLimit), v.edge.seekers.room.Load() > 0
 	v.migration.cover.Dismiss() // a backup would go on past the timestamp, and repeat what the next session brings
 	v.noteLeaving()
 	for i := range v.streams {

@@ -92,6 +92,9 @@ func (v *viewer) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, b
 	v.health.frozenAt.Store(int64(frozenAt))
 	v.health.mainLayer.store(main.rank, main.place == 1)
 	v.health.plannedAt.Store(int64(now))
+	if v.visit.retellAbout(now, main.rank) {
+		v.migration.cover.Changed()
+	}
 	if v.link.Loss(now) > hopelessLoss {
 		v.health.brokenTill.Store(int64(now.Add(frozenAfter)))
 	}

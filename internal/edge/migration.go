@@ -95,7 +95,7 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 func (v *viewer) State(withSecrets bool) backup.State {
 	conn := v.receiver.conn
 	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Capacity: v.link.Capacity(), Choice: v.choice, Renewed: v.migration.renewed, Renewal: v.migration.renewal}
-	state.Planned, state.History = v.migration.plan.since != 0, v.visit.History()
+	state.Planned, state.History = v.migration.plan.since != 0, v.visit.history()
 	if withSecrets {
 		if secrets, err := conn.Secrets(); err == nil { // without them, the backup says why it cannot take over
 			state.Secrets = &secrets

@@ -1,15 +1,22 @@
 package sim
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"spillway.example/spillway/internal/node"
+	counts "spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/status"
 )
 
 func init() {
 	schedules["totals-through-restarts"] = schedule{totalsThroughRestarts, 10}
+	schedules["lines-after-a-death"] = schedule{linesAfterADeath, 10}
 }
 
 // totalsThroughRestarts has crowds come and go while an origin is paused or cut off. After each, nodes restart in any order,
@@ -60,5 +67,36 @@ func (w *world) awaitFleet() {
 				return
 			}
 		}
+	}
+}
+
+// linesAfterADeath kills an edge whose stream is so thin that no session has needed a new lease. The lines must be whole all the same.
+func linesAfterADeath(w *world) {
+	logs := map[*server]string{}
+	w.configure = func(s *server, config *node.Config) {
+		config.SessionLog = filepath.Join(newDirectory(), "sessions")
+		logs[s] = config.SessionLog
+	}
+	w.startMigrating(2, func(l *layout) { l.sound, l.thinning, l.deaf = false, 10, false })
+	crowd := w.seatMixed(10)
+	time.Sleep(between(w, time.Second, 15*time.Second))
+	dead := w.edge(crowd[0].edgeAt(now()))
+	w.kill(dead)
+	delete(logs, dead)
+	time.Sleep(5 * time.Second)
+	w.leave(crowd)
+	time.Sleep(10 * time.Second)
+	migrated := 0
+	for _, log := range logs {
+		for line := range bytes.Lines(must(os.ReadFile(log))) {
+			var s counts.Session
+			migrated += must(&s, json.Unmarshal(line, &s)).Migrations
+			if layers := s.LayerSeconds; s.FirstFrameMS == 0 || s.WatchSeconds-layers[0]-layers[1]-layers[2] > 2*groupLength.Seconds() {
+				w.failf("a line lacks its first frame or its layers: %s", line)
+			}
+		}
+	}
+	if migrated == 0 && !*noMigration {
+		w.failf("no session has migrated")
 	}
 }

@@ -95,6 +95,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)
 - [Both of a gateway's sessions end up at one origin](a-gateways-sessions-share-an-origin.md)
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
+- [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
 - [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
@@ -160,6 +161,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`drain` did not warn of every loss](drain-without-warning.md)
 - [A drained edge kept a cut-off sender on air, and everyone was dark](drained-edge-keeps-a-sender-on-air.md)
 - [Clients drifted away from the address that they were given](drifting-through-doors.md)
+- [The session log says `moved` of sessions that were dropped](dropped-sessions-are-logged-as-moved.md)
 - [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
 - [Streams that ended together stayed listed](ended-streams-stayed-listed.md)

@@ -65,8 +65,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | packager-7 | Retention sets a replay's sequence numbers back to 0 |
 | packager-19 | A packager that is back at its address can still cause 404 (close to N67) |
 | state-24 | Step 2 of rotating the secret stops a stock hls.js player for good. |
-| state-21 | After an edge's death, the session log lacks the first frame's time and many layer seconds. |
-| state-18 | The session log says `moved` of sessions that were dropped. |
 | connect-1 | After two short outages of its own link, a covered Firefox viewer goes dark at one edge's death |
 | connect-2 | A burst over 50 Mbit/s costs a feed its standby for good, and a stale 413 later blocks its failover |
 | connect-3 | Plain RTMP at the RTMPS port counts as `unavailable`, and no setting is named |

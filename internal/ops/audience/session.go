@@ -91,7 +91,7 @@ const (
 	Left       End = "left"        // the viewer ended it
 	TimedOut   End = "timed-out"   // the viewer fell silent
 	Replaced   End = "replaced"    // by a session with other streams
-	Moved      End = "moved"       // the edge told the viewer to open a session at another
+	Moved      End = "moved"       // the viewer ended it, having been told to open a session at another edge
 	Shed       End = "shed"        // the edge could not carry even its lowest layers
 	Revoked    End = "revoked"     // its holder or its token
 	EdgeFailed End = "edge-failed" // and no backup edge could go on with it
