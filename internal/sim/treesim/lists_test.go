@@ -19,12 +19,13 @@ func (h *host) omits(stream media.StreamID) bool {
 }
 
 // requireNoFalseDenial fails the run if an edge ever denies or omits a stream that has been on air for a second. It draws no random number.
+// It does not judge while gossip is blocked: a real node then reaches too few voters to deny anything, which this world leaves out.
 func (w *world) requireNoFalseDenial() {
 	offAirAt := map[*session]mono.Time{}
 	var look func()
 	look = func() {
 		for _, s := range w.senders {
-			if s.session == nil || offAirAt[s.session] == 0 || !s.airs() {
+			if s.session == nil || offAirAt[s.session] == 0 || !s.airs() || len(w.listed) == 0 {
 				offAirAt[s.session] = w.now
 			}
 			for i := 0; i < len(w.edges) && w.now.Sub(offAirAt[s.session]) > time.Second; i++ {
