@@ -131,8 +131,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`check` gave a run faults that it never had](check-invents-faults.md)
 - [Another session's check silenced a viewer's address](check-takes-an-address.md)
 - [A choice that was made just before an edge failed was lost](choice-lost-as-an-edge-fails.md)
+- [A clip begins on the lowest layer](clip-begins-on-the-lowest-layer.md)
 - [A viewer got no reason when its stream turned to a codec that it lacked](codec-turns.md)
 - [A door closed a connection under its client's next request](connection-closed-early.md)
+- [A folder with several takes that is copied back loses what came meanwhile](copied-back-folder-counts-takes-apart.md)
 - [One corrupt SPS led every later keyframe](corrupt-sps-kept.md)
 - [With a spare origin, one cut link left an edge's viewers dark](cut-beside-a-spare-origin.md)
 - [One cut link darkened the stream that still arrived, for viewers of several](cut-darkens-a-viewers-other-streams.md)
@@ -165,6 +167,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
 - [Streams that ended together stayed listed](ended-streams-stayed-listed.md)
+- [An export takes damage for a live copy](export-passes-over-damage.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)
 - [The pages gave false reasons and states](false-states-on-the-pages.md)
 - ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)
@@ -314,6 +317,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A waiting Go publisher ignored the retry policy](publisher-retry-policy.md)
 - [A player that was put back into the document at once stayed frozen](put-back-too-soon.md)
 - [Drops in an interface's queue were not counted](queue-drops-not-counted.md)
+- [A packager that started on a read-only disk records under the bare mount point](read-only-start-records-under-the-mount.md)
 - [Reading one sender's slices froze every stream of its origin](reading-starves-an-origin.md)
 - [A node that had started or woken was ready, and called a live stream not live](ready-too-soon.md)
 - [A node that accepts no token looks ready, or dead](ready-while-refusing-tokens.md)
@@ -339,7 +343,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two origins asked one encoder within 2 s at a takeover](requests-at-a-takeover.md)
 - [Both sides of a split fleet ask one encoder](requests-in-a-split.md)
 - [A second encoder beyond a split passed for a restart](restart-beyond-a-split.md)
+- [A quick restart of a packager loses frames that it has](restart-drops-the-overlapping-segment.md)
 - [A replaced sender came back through a restarted origin](restarted-origin-lacks-the-cutoff.md)
+- [Retention destroys a recording that is being restored](retention-spoils-a-restore.md)
 - [An edge went back to a relay with a bad path every 3 s](return-to-a-bad-path.md)
 - [A pasted link revoked nobody](revocation-misread.md)
 - [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)

@@ -70,7 +70,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | connect-3 | Plain RTMP at the RTMPS port counts as `unavailable`, and no setting is named |
 | tools-6 | Step 3 of a rotation voids the tickets of viewers who have no old token |
 | tools-7 | The rolling restart that is advised after step 3 drops our own clients |
-| tools-9 | A packager that is away for under 0.5 s loses 6 to 7 s of video |
 | web-2 | "The broadcast is full" for 40 s, with empty thumbnails. The ended stream's last frame reappears every 10 s. `?streams=late,game` never plays while `late` is not live, and a browser without WebRTC stays on "Reconnecting" |
 | web-3 | Both commentaries play and become tiles, and the menu goes. After `game` returns, all three play for 3 to 7 s. The same happens if the commentators start first |
 | web-4 | French |
@@ -122,11 +121,3 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 - **Expected.** Sessions with backups are kept. **Got.** 1 to 5 of 12 Go viewers end with 401 at the last edge's drain. All 12 stock viewers, with the same token, play on.
 - **Cause.** At a drain our clients are not served in the interim (docs/backups.md, Restarts). Those that have no higher edge left must make a new offer. The manual does say that an old token "cannot move".
 - **Fix.** Hand such a session over in the interim if its new offer is refused.
-
-
-## tools-9
-
-- **Trigger.** The encoder ignores requests, and has a keyframe every 10 s (N77 asks for 2 s). The packager is restarted cleanly, at once.
-- **Expected.** The recording "lacks the time for which its packager was down". **Got.** It lacks all video up to the next keyframe.
-- **Cause.** `folder.store` drops every segment that neither begins with a keyframe nor follows exactly on the one that SIGTERM cut short.
-

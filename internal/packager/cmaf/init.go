@@ -98,6 +98,14 @@ func (i *Init) time(position media.Position) uint64 {
 	return uint64(position * 8 / 15) // from 90 kHz to 48 kHz
 }
 
+// position is the reverse of time.
+func (i *Init) position(time uint64) media.Position {
+	if i.codec.IsVideo() {
+		return media.Position(time)
+	}
+	return media.Position((time*15 + 7) / 8)
+}
+
 func marshal(write func(io.WriteSeeker) error) ([]byte, error) {
 	var buffer seekablebuffer.Buffer
 	err := write(&buffer)

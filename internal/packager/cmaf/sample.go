@@ -15,8 +15,11 @@ import (
 )
 
 const (
-	lastPictureLength = media.Second / 30
-	aacFrameLength    = mpeg4audio.SamplesPerAccessUnit * media.Second / audioRate
+	// LastPictureLength is how long a picture lasts if none follows it.
+	LastPictureLength = media.Second / 30
+	// MinSampleLength is how close together Fit may move two samples.
+	MinSampleLength = media.Second / 1000
+	aacFrameLength  = mpeg4audio.SamplesPerAccessUnit * media.Second / audioRate
 )
 
 // Sample is one picture or one audio packet, as MP4 stores it.
@@ -39,7 +42,7 @@ func H264(frame *media.Frame) (Sample, error) {
 	if err != nil {
 		return Sample{}, err
 	}
-	sample, units := Sample{Position: frame.Position, Length: lastPictureLength}, slices.Collect(feed.Units(picture))
+	sample, units := Sample{Position: frame.Position, Length: LastPictureLength}, slices.Collect(feed.Units(picture))
 	if sample.Data, err = h264.AVCC(units).Marshal(); err != nil || !frame.Key {
 		return sample, err
 	}
@@ -86,8 +89,7 @@ func (i *Init) Fragment(samples []Sample, end media.Position) []byte {
 }
 
 // Rewrite turns a segment of this track into one fragment of another file. There it has the given track ID, sequence number and start.
-// A limit other than zero cuts it to that length.
-func (i *Init) Rewrite(segment []byte, id int, sequence uint32, start, limit media.Position) ([]byte, error) {
+func (i *Init) Rewrite(segment []byte, id int, sequence uint32, start media.Position) ([]byte, error) {
 	var parts fmp4.Parts
 	if err := parts.Unmarshal(segment); err != nil {
 		return nil, err
@@ -98,15 +100,38 @@ func (i *Init) Rewrite(segment []byte, id int, sequence uint32, start, limit med
 			joined.Samples = append(joined.Samples, track.Samples...)
 		}
 	}
-	if limit > 0 {
-		left := i.time(limit)
-		for n, sample := range joined.Samples {
-			if uint64(sample.Duration)+i.time(media.SameInstant) >= left {
-				sample.Duration, joined.Samples = uint32(left), joined.Samples[:n+1]
-				break
+	return marshal(fmp4.Part{SequenceNumber: sequence, Tracks: []*fmp4.PartTrack{joined}}.Marshal)
+}
+
+// Samples returns those of a segment of this track that begin between two positions.
+func (i *Init) Samples(segment []byte, from, to media.Position) (samples []Sample, err error) {
+	var parts fmp4.Parts
+	if err := parts.Unmarshal(segment); err != nil {
+		return nil, err
+	}
+	for _, part := range parts {
+		for _, track := range part.Tracks {
+			at := track.BaseTime
+			for _, stored := range track.Samples {
+				sample := Sample{Position: i.position(at), Length: i.position(uint64(stored.Duration)), Data: stored.Payload}
+				if at += uint64(stored.Duration); !stored.IsNonSyncSample {
+					sample.Init = i
+				}
+				if sample.Position >= from && sample.Position < to {
+					samples = append(samples, sample)
+				}
 			}
-			left -= uint64(sample.Duration)
 		}
 	}
-	return marshal(fmp4.Part{SequenceNumber: sequence, Tracks: []*fmp4.PartTrack{joined}}.Marshal)
+	return samples, nil
+}
+
+// Fit returns a fragment that lasts from start to end. It moves the first sample to the start, and others only as far as their order needs.
+func (i *Init) Fit(samples []Sample, start, end media.Position) []byte {
+	samples = slices.Clone(samples)
+	samples[0].Position = start
+	for n := 1; n < len(samples); n++ {
+		samples[n].Position = min(max(samples[n].Position, samples[n-1].Position+MinSampleLength), end)
+	}
+	return i.Fragment(samples, end)
 }

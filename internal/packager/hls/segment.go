@@ -97,6 +97,9 @@ const partPrefix = "part-"
 // IsPart reports whether a file name is that of a part. Parts are never recorded.
 func IsPart(name string) bool { return strings.HasPrefix(name, partPrefix) }
 
+// IsCutShort reports whether a segment's name says that its run ended in it.
+func IsCutShort(name string) bool { return strings.Contains(name, "-first") }
+
 // part is a piece of a segment that can be fetched before the segment is closed.
 type part struct {
 	name        string

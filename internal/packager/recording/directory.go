@@ -22,21 +22,24 @@ type directory struct {
 	mu   sync.Mutex
 	lock *os.File    // nil until it has been claimed
 	held fs.FileInfo // of the lock
+	disk fs.FileInfo // of the lock, or before that of the directory as it was first seen
 }
 
 // claim makes sure that the path leads to a directory whose lock the recorder holds. Nothing may be written unless it succeeds.
 //
-// It makes no lock on another disk than the one that had it. That is what a mount point looks like while
+// It makes no lock on another disk than the one that it has known. That is what a mount point looks like while
 // its disk is away, and whatever was written there would be hidden once the disk is back.
 func (d *directory) claim() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	path := filepath.Join(d.path, lockName)
-	if d.lock != nil {
+	if d.disk == nil {
+		d.disk = statNearest(d.path)
+	} else {
 		switch found, err := os.Stat(path); {
-		case err == nil && os.SameFile(found, d.held):
+		case err == nil && d.lock != nil && os.SameFile(found, d.held):
 			return nil
-		case errors.Is(err, fs.ErrNotExist) && !d.onDiskOf(d.held, d.path):
+		case errors.Is(err, fs.ErrNotExist) && !d.onDiskOf(d.disk, d.path):
 			return fmt.Errorf("the disk of %s has gone: mount it again, or create %s to record on the disk that is there now", d.path, path)
 		}
 	}
@@ -56,7 +59,7 @@ func (d *directory) claim() error {
 		lock.Close()
 		return fmt.Errorf("%s cannot be locked (%w): each packager needs a directory of its own", d.path, err)
 	}
-	d.lock, d.held = lock, held
+	d.lock, d.held, d.disk = lock, held, held
 	return nil
 }
 
@@ -75,11 +78,17 @@ func (d *directory) unlock() {
 
 // onDiskOf reports whether a path is on the same file system as a file, or would be if it were made.
 func onDiskOf(file fs.FileInfo, path string) bool {
+	found := statNearest(path)
+	return found != nil && found.Sys().(*syscall.Stat_t).Dev == file.Sys().(*syscall.Stat_t).Dev
+}
+
+// statNearest describes a path, or the nearest directory above it that exists. It returns nil if the disk does not say.
+func statNearest(path string) fs.FileInfo {
 	found, err := os.Stat(path)
 	if parent := filepath.Dir(path); errors.Is(err, fs.ErrNotExist) && parent != path {
-		return onDiskOf(file, parent)
+		return statNearest(parent)
 	}
-	return err == nil && found.Sys().(*syscall.Stat_t).Dev == file.Sys().(*syscall.Stat_t).Dev
+	return found
 }
 
 // isDiskFault tells a disk's trouble, which may pass, from a mistake in the packager's settings.

@@ -46,11 +46,13 @@ func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Renditi
 		if len(data) != s.bytes {
 			return fmt.Errorf("%s is damaged: it has %d bytes, and was stored with %d", path, len(data), s.bytes)
 		}
-		var limit media.Position
 		if s.cut {
-			limit = s.end - s.start
+			data, err = cut(tracks[s.track], data, s.start, s.end)
 		}
-		if data, err = tracks[s.track].Rewrite(data, s.track+1, uint32(i+1), s.at, limit); err != nil {
+		if err == nil {
+			data, err = tracks[s.track].Rewrite(data, s.track+1, uint32(i+1), s.at)
+		}
+		if err != nil {
 			return fmt.Errorf("%s is damaged: %w", path, err)
 		}
 		if _, err := out.Write(data); err != nil {
@@ -75,11 +77,19 @@ func (r *Recording) OnDisk() (rest *Recording, missing []string) {
 		gone := make([]bool, len(segments))
 		for i, s := range slices.Backward(segments) {
 			wasLast := i == len(segments)-1 || gone[i+1] || !segments[i+1].follows(s)
-			gone[i] = wasLast && (absent(s.name) || absent(s.init))
+			gone[i] = wasLast && absent(s.name)
+		}
+		live, expiring := !r.ended[rendition], r.expired[rendition].segments > 0
+		if !live && !slices.Contains(gone, false) {
+			kept[rendition] = segments
+			continue
 		}
 		for i, s := range segments {
-			mayHaveExpired := len(kept[rendition]) == 0 || r.expired[rendition].segments > 0
-			if gone[i] = gone[i] || mayHaveExpired && absent(s.name) || i > 0 && gone[i-1] && !s.independent; gone[i] {
+			// Files are copied in any order, so a copy may have some that expired, and lack later ones. The last initialisation section never expires.
+			atStart := len(kept[rendition]) == 0
+			hasExpired := (atStart && (live || expiring) || live && expiring) && absent(s.name) ||
+				live && expiring && s.init != segments[len(segments)-1].init && absent(s.init)
+			if gone[i] = gone[i] || hasExpired || i > 0 && gone[i-1] && !s.independent; gone[i] {
 				missing = append(missing, filepath.Join(r.folder, s.name))
 			} else {
 				kept[rendition] = append(kept[rendition], s)
@@ -99,12 +109,23 @@ func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments [
 			}
 			elapsed += t.end - t.start
 		}
-		if len(segments) > first {
-			init, err := r.readInit(segments[first].stored)
+		// Programs take the header's picture size for that of the whole file.
+		var largest *cmaf.Init
+		seen := map[string]bool{}
+		for _, s := range segments[first:] {
+			if seen[s.init] {
+				continue
+			}
+			init, err := r.readInit(s.stored)
 			if err != nil {
 				return nil, nil, err
 			}
-			tracks = append(tracks, init)
+			if seen[s.init] = true; largest == nil || init.Width*init.Height > largest.Width*largest.Height {
+				largest = init
+			}
+		}
+		if largest != nil {
+			tracks = append(tracks, largest)
 		}
 	}
 	slices.SortStableFunc(segments, func(a, b exported) int { return cmp.Compare(a.at, b.at) })

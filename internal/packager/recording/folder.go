@@ -39,13 +39,14 @@ type folder struct {
 	sync func(*os.File) error
 
 	playlists [hls.Renditions]playlistEnd
-	newest    stored                    // of any rendition
+	takes     []stored                  // the segment of each take whose frames reach furthest, in the takes' order
 	reached   map[source]media.Position // the end of what is stored of each; nil if the playlists must be read
 	indexed   bool                      // the index names every playlist
 
-	inits  [hls.Renditions]*cmaf.Init // of each rendition's latest segment
-	recent [hls.Renditions][]stored   // the last segments that the playlists have named
-	lost   int                        // how many of those have gone from the recording; the recorder resets it
+	inits    [hls.Renditions]*cmaf.Init // of each rendition's latest segment
+	recent   [hls.Renditions][]stored   // the last segments that the playlists have named
+	overlaps [hls.Renditions]overlap    // of each rendition's latest segment
+	lost     int                        // how many of those have gone from the recording; the recorder resets it
 }
 
 // source is one rendition of one publication. Positions of two publications cannot be compared, since a fleet that restarts begins a new timeline.
@@ -98,53 +99,81 @@ func (f *folder) refresh() (err error) {
 	if found == [hls.Renditions]playlistEnd{} { // the operator has taken the recording away, and a new one begins
 		clear(f.recent[:])
 	}
-	f.playlists, f.newest, f.reached, f.indexed = found, stored{}, map[source]media.Position{}, false
-	for r := range hls.Renditions {
-		if err := f.load(r); err != nil {
-			f.reached = nil
-			return err
-		}
+	f.playlists, f.takes, f.reached, f.indexed = found, nil, map[source]media.Position{}, false
+	if err = f.load(); err != nil {
+		f.reached = nil
 	}
-	return nil
+	return err
 }
 
-// load reads a playlist. If that is an older copy, it lists the recent segments again whose files are still there, and counts the others as lost.
-func (f *folder) load(r hls.Rendition) error {
-	playlist, err := readPlaylist(f.path, r)
-	if err != nil {
-		return err
+// load reads the playlists. If they are an older copy, it lists the recent segments again whose files are still there, and counts the others as lost.
+func (f *folder) load() error {
+	type entry struct {
+		stored
+		rendition hls.Rendition
 	}
-	f.playlists[r].size = playlist.size
-	listed := map[string]bool{}
-	for _, s := range playlist.segments {
-		f.note(r, s)
-		listed[s.name] = true
+	var listed [hls.Renditions][]stored
+	var unlisted []entry
+	for r := range hls.Renditions {
+		playlist, err := readPlaylist(f.path, r)
+		if err != nil {
+			return err
+		}
+		listed[r], f.playlists[r].size = playlist.segments, playlist.size
+		names := map[string]bool{}
+		for _, s := range playlist.segments {
+			f.note(r, s)
+			names[s.name] = true
+		}
+		for _, s := range f.recent[r] {
+			if !names[s.name] {
+				unlisted = append(unlisted, entry{s, r})
+			}
+		}
 	}
-	unlisted := slices.DeleteFunc(slices.Clone(f.recent[r]), func(s stored) bool { return listed[s.name] })
+	slices.SortStableFunc(unlisted, func(a, b entry) int { return cmp.Or(cmp.Compare(a.take, b.take), cmp.Compare(a.start, b.start)) })
 	lost := len(unlisted)
-	for _, s := range unlisted {
+	for _, e := range unlisted {
+		r, s := e.rendition, e.stored
 		file, err := f.stat(s.init)
 		if file != nil {
 			file, err = f.stat(s.name)
 		}
-		if file != nil && file.Size() == int64(s.bytes) && f.continuesWith(r, s) && s.take >= f.playlists[r].last.take {
-			playlist.segments, lost, err = append(playlist.segments, s), lost-1, f.list(r, s)
+		if file != nil && file.Size() == int64(s.bytes) && f.continuesWith(r, s) {
+			s.take = f.takeOf(r, s) // the copy may count its takes differently
+			listed[r], lost, err = append(listed[r], s), lost-1, f.list(r, s)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	f.recent[r], f.lost = slices.Clone(lastOf(playlist.segments)), f.lost+lost
+	for r := range listed {
+		f.recent[r] = slices.Clone(lastOf(listed[r]))
+	}
+	f.lost += lost
 	return nil
 }
 
 func lastOf(segments []stored) []stored { return segments[max(len(segments)-maxRecent, 0):] }
 
 func (f *folder) note(r hls.Rendition, s stored) {
-	f.reached[source{r, s.publication}] = s.end
-	if f.playlists[r].last = s; s.take > f.newest.take || s.take == f.newest.take && s.end > f.newest.end {
-		f.newest = s
+	f.reached[source{r, s.publication}], f.playlists[r].last = s.end, s
+	if i, found := slices.BinarySearchFunc(f.takes, s, func(a, b stored) int { return cmp.Compare(a.take, b.take) }); !found {
+		f.takes = slices.Insert(f.takes, i, s)
+	} else if s.framesEnd() > f.takes[i].framesEnd() {
+		f.takes[i] = s
 	}
+}
+
+// takeOf returns the number of the take to which a rendition's next segment belongs.
+func (f *folder) takeOf(r hls.Rendition, s stored) int {
+	var newest stored
+	for _, newest = range f.takes {
+		if newest.take >= f.playlists[r].last.take && newest.publication == s.publication && s.start-newest.end <= maxHole {
+			return newest.take
+		}
+	}
+	return newest.take + 1
 }
 
 // continuesWith reports whether a segment can be played after those of a rendition's playlist.
@@ -158,32 +187,29 @@ func (f *folder) store(segment *hls.Segment) error {
 		return err
 	}
 	r := segment.Rendition
-	s := stored{
-		name: segment.Name, init: segment.Init.Name, take: f.newest.take, publication: segment.Publication,
-		start: segment.Start, end: segment.End, bytes: len(segment.Data), independent: segment.Independent, idle: segment.Idle, ahead: segment.Ahead,
-	}
-	if s.start < s.end && s.end <= f.reached[source{r, s.publication}] {
+	segment, overlapped := f.unstored(segment)
+	if segment == nil {
+		f.overlaps[r] = overlapped
 		return f.syncPath(filepath.Join(f.path, r.Playlist())) // whoever listed it may not have got that far
 	}
+	s := entryOf(segment)
 	if !f.continuesWith(r, s) {
 		return errUnusable
 	}
-	if s.publication != f.newest.publication || s.start-f.newest.end > maxHole {
-		s.take++
-	}
+	s.take = f.takeOf(r, s)
 	if err := f.createFiles(segment); err != nil {
 		return err
 	}
 	if err := f.list(r, s); err != nil {
 		return err
 	}
-	f.recent[r] = lastOf(append(f.recent[r], s))
+	f.recent[r], f.overlaps[r] = lastOf(append(f.recent[r], s)), overlapped
 	return f.writeIndex()
 }
 
 // createFiles makes a segment durable, with the initialisation sections and the folder if those are new or missing.
 func (f *folder) createFiles(segment *hls.Segment) error {
-	if f.newest.name == "" {
+	if len(f.takes) == 0 {
 		broadcast := filepath.Dir(f.path)
 		if err := cmp.Or(os.MkdirAll(f.path, 0o750), f.syncPath(broadcast), f.syncPath(filepath.Dir(broadcast))); err != nil {
 			return err
@@ -274,7 +300,7 @@ func (f *folder) extend(r hls.Rendition, text []byte) error {
 
 // finish marks the playlists as ended, so that a player which reads the folder stops there. The next segment takes the mark's place.
 func (f *folder) finish() (err error) {
-	if err := f.refresh(); err != nil || f.newest.name == "" {
+	if err := f.refresh(); err != nil || len(f.takes) == 0 {
 		return err
 	}
 	for r := range hls.Renditions {

@@ -48,7 +48,15 @@ type stored struct {
 	bytes       int
 	independent bool
 	idle, ahead media.Position // as in hls.Segment
-	cut         bool           // an export takes only the frames before its end, and the file has more
+	cut         bool           // its file has other limits than start and end
+}
+
+// entryOf describes a segment that has no take yet.
+func entryOf(segment *hls.Segment) stored {
+	return stored{
+		name: segment.Name, init: segment.Init.Name, publication: segment.Publication,
+		start: segment.Start, end: segment.End, bytes: len(segment.Data), independent: segment.Independent, idle: segment.Idle, ahead: segment.Ahead,
+	}
 }
 
 // framesEnd returns where the segment's last frame would end if it were not held until the next one.
@@ -79,6 +87,7 @@ func (s stored) text(previous stored) []byte {
 type storedPlaylist struct {
 	segments []stored
 	expired  expired
+	ended    bool
 	// size is the offset at which the last segment's lines end. What follows is the end tag, or a write that a crash has cut short.
 	// A playlist that does not exist has the size zero.
 	size int64
@@ -103,6 +112,7 @@ func parsePlaylist(text []byte) (p storedPlaylist, err error) {
 	var offset int64
 	number := 0
 	text = text[:bytes.LastIndexByte(text, '\n')+1]
+	p.ended = bytes.Contains(text, []byte(strings.TrimSpace(hls.EndTag)))
 	// A crash can damage only the last entry, which is then left out.
 	damaged := func() error {
 		rest, tag := text[p.size:], []byte(segmentTag)

@@ -24,6 +24,7 @@ type Recording struct {
 	folder  string
 	takes   []take
 	expired [hls.Renditions]expired
+	ended   [hls.Renditions]bool // the stored playlist has the end tag
 }
 
 // take is a stretch of one publication, with no long break.
@@ -55,7 +56,7 @@ func read(folder string) (*Recording, error) {
 		if err != nil {
 			return nil, err
 		}
-		segments[r], recording.expired[r] = playlist.segments, playlist.expired
+		segments[r], recording.expired[r], recording.ended[r] = playlist.segments, playlist.expired, playlist.ended
 	}
 	recording.takes = takesOf(segments)
 	return recording, nil
@@ -152,27 +153,6 @@ func (r *Recording) Covered() (longest time.Duration) {
 		longest = max(longest, covered)
 	}
 	return longest
-}
-
-// Between returns the segments that cover a span of time, from the keyframe before it. A zero time sets no limit.
-func (r *Recording) Between(from, to time.Time) *Recording {
-	clip := &Recording{folder: r.folder}
-	for _, whole := range r.takes {
-		var kept take
-		for rendition, segments := range whole.segments {
-			first := slices.IndexFunc(segments, func(s stored) bool { return s.timeOf(s.end).After(from) })
-			for _, s := range fromKeyframe(segments, first) {
-				if !to.IsZero() && !s.timeOf(s.start).Before(to) {
-					break
-				}
-				kept.add(hls.Rendition(rendition), s)
-			}
-		}
-		if kept.end != 0 {
-			clip.takes = append(clip.takes, kept)
-		}
-	}
-	return clip
 }
 
 // Offers lists the renditions that the recording has.

@@ -107,7 +107,7 @@ func (f *folder) expire(before time.Time, ended bool) error {
 	if err != nil {
 		return err
 	}
-	kept := whole.withoutOldest(func(s stored) bool { return f.writtenBefore(s.name, before) })
+	kept := whole.withoutOldest(before)
 	named, needed := whole.files(), kept.files()
 	changed := len(needed) < len(named)
 	for r := range f.recent {
@@ -147,8 +147,22 @@ func (r *Recording) files() map[string]bool {
 // removeMedia deletes the packager's own files that were written before a time and are not needed, and reports whether there were any.
 func (f *folder) removeMedia(before time.Time, needed map[string]bool) (removed bool, err error) {
 	files, err := os.ReadDir(f.path)
+	var inits []string
+	unlisted := false
 	for _, file := range files {
-		if name := file.Name(); ownFile.MatchString(name) && !needed[name] && f.writtenBefore(name, before) {
+		switch name := file.Name(); {
+		case !ownFile.MatchString(name) || needed[name]:
+		case !f.writtenBefore(name, before):
+			unlisted = true
+		case filepath.Ext(name) == ".mp4":
+			inits = append(inits, name)
+		default:
+			removed, err = true, errors.Join(err, f.remove(name))
+		}
+	}
+	// An initialisation section is older than its segments, which may be on their way back from a backup, or be waiting for their playlist.
+	if !unlisted && (removed || f.writtenBefore(".", before)) {
+		for _, name := range inits {
 			removed, err = true, errors.Join(err, f.remove(name))
 		}
 	}
@@ -156,8 +170,8 @@ func (f *folder) removeMedia(before time.Time, needed map[string]bool) (removed 
 }
 
 func (f *folder) writtenBefore(name string, before time.Time) bool {
-	info, err := os.Stat(filepath.Join(f.path, name))
-	return errors.Is(err, fs.ErrNotExist) || err == nil && info.ModTime().Before(before)
+	file, _ := f.stat(name)
+	return file != nil && file.ModTime().Before(before)
 }
 
 func (f *folder) remove(name string) error {
@@ -190,13 +204,31 @@ func (f *folder) rewrite(whole, kept *Recording, ended bool) (err error) {
 }
 
 // withoutOldest leaves out each rendition's first segments for as long as they are old, and no newer one depends on them.
-func (r *Recording) withoutOldest(old func(stored) bool) *Recording {
+func (r *Recording) withoutOldest(before time.Time) *Recording {
 	var kept [hls.Renditions][]stored
 	for rendition := range hls.Renditions {
 		segments := r.segments(rendition)
-		kept[rendition] = fromKeyframe(segments, slices.IndexFunc(segments, func(s stored) bool { return !old(s) }))
+		kept[rendition] = fromKeyframe(segments, r.firstYoung(segments, before))
 	}
 	return &Recording{folder: r.folder, takes: takesOf(kept)}
+}
+
+// firstYoung returns the index of the first segment that was not written before a time, or -1.
+// A missing file may be on its way back from a backup. It is old only if its entry says so, or if a later one is.
+func (r *Recording) firstYoung(segments []stored, before time.Time) int {
+	first := 0
+	for i, s := range segments {
+		file, err := os.Stat(filepath.Join(r.folder, s.name))
+		if missing := errors.Is(err, fs.ErrNotExist); missing && s.timeOf(s.end).Before(before) || err == nil && file.ModTime().Before(before) {
+			first = i + 1
+		} else if !missing {
+			break
+		}
+	}
+	if first == len(segments) {
+		return -1
+	}
+	return first
 }
 
 // expiredBefore returns all that will have gone of a rendition once only a part of the recording is kept.

@@ -1,0 +1,157 @@
+package recording
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+	"spillway.example/spillway/internal/packager/hlstest"
+)
+
+// packaged returns the segments that one run of a packager makes of some frames.
+func packaged(frames ...[]*media.Frame) (segments []*hls.Segment) {
+	stream, all := hls.NewStream(func(s *hls.Segment) { segments = append(segments, s) }), slices.Concat(frames...)
+	slices.SortStableFunc(all, func(a, b *media.Frame) int { return int(a.Position - b.Position) })
+	for _, frame := range all {
+		stream.Add(frame)
+	}
+	stream.End(mono.Start)
+	return segments
+}
+
+// trackOf returns one track of a publication, between two times after noon in seconds. Each layer is larger than the one below.
+func trackOf(ordinal int64, track media.TrackID, from, to float64) (frames []*media.Frame) {
+	sender := hlstest.Sender{
+		Publication: media.Publication{Name: media.PublicationName(2*ordinal + 1), Ordinal: ordinal},
+		FrameRate:   10, Group: 2 * time.Second, Height: 90 * (1 + int(track)), PictureBytes: 500 * (1 + int(track)),
+	}
+	for _, frame := range sender.Frames(noon+media.Position(from*float64(media.Second)), noon+media.Position(to*float64(media.Second))) {
+		if (frame.Track == media.Audio) == (track == media.Audio) {
+			frame.Track = track
+			frames = append(frames, frame)
+		}
+	}
+	return frames
+}
+
+func TestAPackagerThatRestartsWithinAGroupLosesNoFrame(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []int{25, 30, 60} {
+		frames := hlstest.Sender{Publication: media.Publication{Name: 1}, FrameRate: rate, Group: 10 * time.Second, Height: 90}.Frames(noon, noon+7*media.Second)
+		truth := packaged(frames)
+		for stop, frame := range frames {
+			if at := (frame.Position - noon).Duration(); stop%50 != 1 && (at-4*time.Second).Abs() > 100*time.Millisecond {
+				continue
+			}
+			dir := t.TempDir()
+			record(t, dir, packaged(frames[:stop]))
+			record(t, dir, truth)
+			for track, got := range exportedFrames(t, testkit.Must(Read(dir, game))) {
+				if want := framesOf(t, truth, []hls.Rendition{0, hls.Opus}[track]); !slices.EqualFunc(got, want, bytes.Equal) {
+					t.Errorf("at %d pictures a second, after a stop at frame %d, track %d has %d frames of %d", rate, stop, track, len(got), len(want))
+				}
+			}
+		}
+	}
+}
+
+func TestAnExportOfAnEndedRecordingNamesAMissingFile(t *testing.T) {
+	truth := segmentsOf(1, 2*time.Second, 0, 20)
+	for _, name := range []string{truth[0].Init.Name, truth[1].Init.Name, truth[10].Name} {
+		for _, expired := range []int{0, 4} {
+			dir := t.TempDir()
+			record(t, dir, truth)
+			f := testkit.Must(openFolder(dir, game, noSync))
+			for _, s := range truth[:expired] {
+				testkit.Must(0, os.Chtimes(filepath.Join(f.path, s.Name), time.Time{}, time.Unix(1, 0)))
+			}
+			testkit.Must(0, f.expire(time.Unix(2, 0), true))
+			testkit.Must(0, f.remove(name))
+			rest, _ := testkit.Must(Read(dir, game)).OnDisk()
+			if err := rest.Export(t.Context(), io.Discard, hls.Opus); err == nil || !strings.Contains(err.Error(), name) {
+				t.Errorf("without %s, and with %d expired segments, the export says %v", name, expired, err)
+			}
+		}
+	}
+}
+
+func TestAClipHasOnlyTheBestLayerThoughAnotherHasOtherKeyframes(t *testing.T) {
+	dir, truth := t.TempDir(), packaged(trackOf(1, 0, 0, 20), trackOf(1, 1, 1, 20), trackOf(1, media.Audio, 0, 20))
+	record(t, dir, truth)
+	whole, top := testkit.Must(Read(dir, game)), framesOf(t, truth, 1)
+	if tracks, _, _ := whole.layOut(hls.Opus); tracks[0].Height != 180 {
+		t.Errorf("the header says that the picture is %d high", tracks[0].Height)
+	}
+	for after := 4 * time.Second; after < 7*time.Second; after += 300 * time.Millisecond {
+		from := hls.Time(noon).Add(after)
+		got := exportedFrames(t, whole.Between(from, from.Add(5*time.Second)))
+		first := slices.IndexFunc(top, func(frame []byte) bool { return bytes.Equal(frame, got[0][0]) })
+		if n := len(got[0]); first < 0 || n < 50 || !slices.EqualFunc(got[0], top[first:first+n], bytes.Equal) || len(got[1]) != 5*n {
+			t.Errorf("the clip from %v has %d audio packets, and %d pictures that should all be the top layer's", after, len(got[1]), n)
+		}
+	}
+}
+
+func TestRetentionLeavesAYoungRecordingAloneWhileItIsRestored(t *testing.T) {
+	backup, truth, limit := t.TempDir(), segmentsOf(1, 2*time.Second, 0, 8), hls.Time(noon)
+	record(t, backup, truth)
+	files := testkit.Must(os.ReadDir(folderOf(backup, game)))
+	for first := range files {
+		dir := t.TempDir()
+		f := testkit.Must(openFolder(dir, game, noSync))
+		testkit.Must(0, os.MkdirAll(f.path, 0o750))
+		for _, file := range slices.Concat(files[first:], files[:first]) {
+			path, written := filepath.Join(f.path, file.Name()), limit.Add(time.Second)
+			testkit.Must(0, os.WriteFile(path, testkit.Must(os.ReadFile(filepath.Join(folderOf(backup, game), file.Name()))), 0o600))
+			testkit.Must(0, os.Chtimes(f.path, written, written))
+			if filepath.Ext(path) == ".mp4" {
+				written = limit.Add(-time.Hour)
+			}
+			testkit.Must(0, os.Chtimes(path, written, written))
+			testkit.Must(0, f.expire(limit, true))
+		}
+		if left := len(named(t, dir, truth)); left != len(truth) {
+			t.Errorf("if %s comes first, %d of %d segments are left", files[first].Name(), left, len(truth))
+		}
+	}
+}
+
+func TestAFolderWithSeveralTakesThatIsCopiedBackKeepsWhatCameMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, truth := newRig(t), slices.Concat(segmentsOf(1, 2*time.Second, 0, 4), segmentsOf(2, 2*time.Second, 6, 16), segmentsOf(3, 2*time.Second, 18, 24))
+		folder, aside := folderOf(r.disk, game), filepath.Join(t.TempDir(), "aside")
+		r.add(truth[:8]...)
+		testkit.Must(0, os.Rename(folder, aside))
+		r.add(truth[8:17]...)
+		copyFiles(aside, folder)
+		r.add(truth[17:]...)
+		if got, takes := len(named(t, r.disk, truth)), len(testkit.Must(Read(r.disk, game)).takes); got != len(truth) || takes != 3 {
+			t.Errorf("%d of %d segments are listed, in %d takes", got, len(truth), takes)
+		}
+	})
+}
+
+func TestARecorderThatStartedOnAReadOnlyDiskMissesIt(t *testing.T) {
+	if !inOwnMounts(t) {
+		return
+	}
+	dir := t.TempDir()
+	shell(t, `mount -t tmpfs -o ro none "$0"`, dir)
+	recorder := testkit.Must(Open(filepath.Join(dir, "recordings"), slog.New(slog.DiscardHandler)))
+	defer recorder.Close()
+	shell(t, `umount -l "$0"`, dir)
+	if err, hidden := recorder.dir.claim(), testkit.Must(os.ReadDir(dir)); err == nil || len(hidden) > 0 {
+		t.Errorf("the bare mount point has %v, and the claim says %v", hidden, err)
+	}
+}
