@@ -380,6 +380,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two drains in a row cost a stream with sound a whole group](sound-passes-the-picture.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [A mover got a keyframe twice if the sound trailed a sparse picture](sound-trails-a-sparse-picture.md)
+- [The schedules of a drain in a split could put both senders on one side](split-drain-starts-too-soon.md)
 - [A split that came in two steps was not suspected](split-in-two-steps.md)
 - [A split went on though its edges had only crashed, and for ever in a fleet of two](split-outlasts-its-signs.md)
 - [A viewer who had migrated to an earlier edge waited out its stagger without a picture](stagger-in-the-interim.md)

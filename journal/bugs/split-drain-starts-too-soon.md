@@ -1,0 +1,15 @@
+# The schedules of a drain in a split could put both senders on one side
+
+State: fixed
+
+Found by: the schedule `selective-split-drain`
+
+**How it showed.** After a change to the timers that an origin starts with, 24 of 40 seeds failed, where none had before.
+
+**Cause.** The schedule published as the nodes started. In the seed that was traced, origin-1 was not ready yet, so the primary went to origin-2, as `origin=` allows. The near side then had no sender, which the schedule takes for granted.
+
+**Fix.** The nodes run for half a second before the sender comes. The checks are the same.
+
+**Cost.** None.
+
+**Test.** The schedules `split-drain` and `selective-split-drain`.
