@@ -160,6 +160,12 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "The link into {{ $labels.instance }} loses more than it can repair."
+      - alert: SpillwayEdgeUnreachable
+        expr: spillway_sessions_unconnected > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Viewers cannot connect to {{ $labels.instance }}."
       - alert: SpillwayShardOverloaded
         expr: spillway_shard_busy_ratio > 0.9 or spillway_shard_lag_seconds > 0.1
         for: 30s

@@ -21,6 +21,18 @@ tests:
           - exp_labels: {severity: page, instance: c}
             exp_annotations: {summary: "A recording on c has lost frames, or its disk is full, failing or too slow."}
 
+  - name: an edge to which no viewer connects pages
+    interval: 5s
+    input_series:
+      - {series: 'spillway_sessions_unconnected{instance="a"}', values: 0x2 5x10}
+      - {series: 'spillway_sessions_unconnected{instance="b"}', values: 0x2 5x2 0x8}
+    alert_rule_test:
+      - alertname: SpillwayEdgeUnreachable
+        eval_time: 50s
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "Viewers cannot connect to a."}
+
   - name: a stream that ends is off air, and one that only loses an edge is not
     interval: 5s
     input_series:

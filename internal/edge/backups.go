@@ -148,3 +148,9 @@ func (v *viewer) awaitsBackup(now mono.Time) bool {
 	m.drainedAt = cmp.Or(m.drainedAt, now)
 	return !v.client.overlaps && now.Sub(m.drainedAt) < backupWait && m.cover.ExpectsBackup()
 }
+
+// sendsBlind reports whether nothing tells the edge what the viewer's link carries, since its feedback goes to another address.
+func (v *viewer) sendsBlind() bool {
+	interim, _ := v.migration.cover.Interim()
+	return interim && v.link.Capacity() == 0
+}

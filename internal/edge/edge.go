@@ -156,7 +156,7 @@ func (e *Edge) Live(id media.StreamID) *cache.Publication {
 
 // Load returns the edge's occupancy.
 func (e *Edge) Load() signal.Load {
-	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.doubted(mono.Now())}
+	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.lastChoice(mono.Now())}
 	decided := e.control.decided()
 	// The estimate of an edge with few viewers swings by the second, and a door would compare it with another's of a moment before.
 	// One whose path is half taken knows its room, and other edges hand viewers over by it.

@@ -45,6 +45,12 @@ func (v *viewer) planHandOver(now mono.Time, needs backup.Outlook) bool {
 func (v *viewer) handOverDue(now mono.Time, conn *transport.Conn) bool {
 	m := &v.migration
 	m.motive = backup.Motive{Failing: v.failsViewer(now), Leaving: v.edge.draining.Load()}
+	if !v.client.overlaps { // ours can open a new session, which has new places
+		m.motive.Unsure = m.motive.Failing && m.unreached && !v.edge.reach.doubted(now)
+		if m.motive.Lacking = m.lacking; m.lacking {
+			v.planHandOver(now, backup.AllLayers)
+		}
+	}
 	due := (m.motive.Failing || v.planIsReady(now)) && (m.unreached || !v.awaitsStartCheck(now, conn))
 	m.plan.seamless, m.plan.missed = due && !m.unreached, due && m.unreached
 	return due
@@ -64,7 +70,7 @@ func (v *viewer) planIsReady(now mono.Time) bool {
 	if m.plan.lowers = m.plan.lowers || outlook == backup.LowestLayers; m.plan.lowers {
 		patience += loweringWait
 	}
-	ready := true
+	ready := m.inherited || v.progress.asked == 0 || v.main().soundOnly() // a backup would pass over the cached group with which a newcomer begins
 	for i := range v.streams {
 		s := &v.streams[i]
 		ready = ready && s.video.Idle() && (!m.plan.lowers || s.frames.Rank() <= 0)

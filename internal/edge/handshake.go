@@ -19,6 +19,8 @@ const (
 	// longestHold is when the edge aborts a handshake that it could not finish. A backup with the keys has taken over by then,
 	// and the client still learns of the failure within 3 s of its offer.
 	longestHold = 1500 * time.Millisecond
+	// bypassedAfter is how long a client may reach a backup and not its own edge. That too leaves time to tell it within 3 s.
+	bypassedAfter = 2 * time.Second
 )
 
 // finishHandshake lets the client connect if it may, and reports whether it has. It gives the session up if that cannot happen in time.
@@ -42,4 +44,14 @@ func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn, right back
 	v.liveness.lost = true // so that its end is not counted against the edge's reach
 	conn.AbandonHandshake(longestHold - held)
 	return false
+}
+
+// abortIfBypassed has the backups abort the handshake of a stock client that reaches them, and not this edge. It would otherwise wait for 15 s or more.
+// One whose checks arrive may only be slow, unless others have failed too. Any goroutine may call it.
+func (v *viewer) abortIfBypassed(now mono.Time) {
+	cover := &v.migration.cover
+	if !v.client.overlaps && cover.HeardElsewhereFor(now) >= bypassedAfter && (!v.session.Checked() || v.edge.reach.missed(now) > 0) {
+		cover.Abort()
+		v.session.Close()
+	}
 }

@@ -76,7 +76,7 @@ func (v *viewer) fedWithin(now mono.Time, d time.Duration) bool {
 	return v.edge.fedWithin(now, d) && (!v.lacksSome(now, d) || v.getsSome(now))
 }
 
-// seekMore hands over a viewer that lacks a stream, when its turn has come. One that does not move by itself stays.
+// seekMore hands over a viewer that lacks a stream, when its turn has come. One that does not move by itself is left to handOverDue.
 func (v *viewer) seekMore(now mono.Time) {
 	if v.edge.seekers.room.Load() == 0 {
 		v.departure.seekFrom = 0 // any seat that comes free is one that its door did not find

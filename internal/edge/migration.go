@@ -24,6 +24,9 @@ const (
 	leaseWait = 20 * time.Millisecond
 	// After longestLeaseWait, a viewer is told to ask again. A browser's next check may be 2.5 s away, and a failover may take 5 s.
 	longestLeaseWait = time.Second
+	// One that an interim edge may be serving is still heard here, and a refusal could end its session. It waits for the arbiters' verdict
+	// until shortly before the edge gives the pact up.
+	longestVerdictWait = 20 * time.Second
 )
 
 // migration is a viewer's state for moving to a backup edge.
@@ -33,6 +36,7 @@ type migration struct {
 	renewed        *signal.Holder  // nil until its token is renewed
 	renewal        uint32          // the serial number of that renewal
 	capacity       float64         // of its link, as an edge that handed it over had measured that
+	unmeasured     float64         // or as that edge had taken it to be
 	inherited      bool            // it has come from another edge
 	connectedAt    mono.Time       // its first tick
 	ownedAt        mono.Time       // when the edge last had the right to send
@@ -42,6 +46,7 @@ type migration struct {
 	drainedAt      mono.Time       // when a drain first found no backup for it
 	plan           handOverPlan
 	motive         backup.Motive // of the hand-over that is due
+	lacking        bool          // the edge lacks one of its several streams
 	continuing     bool          // it was handed to this edge, and some stream has yet to find its last frame
 	awaitsKeys     bool          // it has come from another edge, and some stream has yet to begin
 	holdsHandshake bool          // see finishHandshake
@@ -83,7 +88,7 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	if d.Stagger = grant.Stagger; !v.client.overlaps {
 		d.Stagger = time.Hour
 	}
-	names, candidates := v.migration.cover.Introduce(d, viewing)
+	names, candidates := v.migration.cover.Introduce(d, viewing, v.describeOverlap().Partner)
 	grant.Backups, grant.Answer = names, viewing.Offer.WithBackups(grant.Answer, candidates)
 	if len(names) > 0 && !v.client.overlaps && !d.Remote.Passive {
 		v.migration.holdsHandshake = true
@@ -95,7 +100,10 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 func (v *viewer) State(withSecrets bool) backup.State {
 	conn := v.receiver.conn
 	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Capacity: v.link.Capacity(), Choice: v.choice, Renewed: v.migration.renewed, Renewal: v.migration.renewal}
-	state.Planned, state.History = v.migration.plan.since != 0, v.visit.history()
+	state.Planned, state.History, state.Overlap = v.migration.plan.since != 0, v.visit.history(), v.describeOverlap()
+	if !v.sendsBlind() {
+		state.Unmeasured = v.link.Unmeasured(mono.Now())
+	}
 	if withSecrets {
 		if secrets, err := conn.Secrets(); err == nil { // without them, the backup says why it cannot take over
 			state.Secrets = &secrets
@@ -103,7 +111,10 @@ func (v *viewer) State(withSecrets bool) backup.State {
 	}
 	for i := range v.streams {
 		s := &v.streams[i]
-		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers()}
+		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers(), Carried: max(s.rank, 0) + 1}
+		if v.sendsBlind() {
+			stream.Carried = s.carried
+		}
 		if s.sound != nil {
 			stream.Place, stream.Audio = s.frames.Place(&s.sound.frames), s.sound.track.Numbers()
 		} else {
@@ -155,7 +166,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	}
 	v.migration.ownedAt = now
 	if now.Sub(v.migration.checkedAt) >= interimCheckInterval {
-		v.migration.checkedAt = now
+		v.migration.checkedAt, v.migration.lacking = now, len(v.streams) > 1 && v.lacksSome(now, starvedAfter)
 		v.serveInterim(now, conn)
 		v.guardKeyframes()
 		v.exerciseSSRCs(now)
@@ -181,7 +192,8 @@ func (v *viewer) waitsInVain(now mono.Time, conn *transport.Conn) bool {
 	if !v.fedWithin(now, starvedAfter) || conn.Late() > lease.Term { // what a paused process hears on waking is old
 		m.ownedAt = now
 	}
-	return conn.Heard().Sub(m.ownedAt) > longestLeaseWait
+	waited := conn.Heard().Sub(m.ownedAt)
+	return waited > longestVerdictWait || waited > longestLeaseWait && !m.cover.MayGoBelow()
 }
 
 // failsViewer reports whether the edge has lost its feed, or reaches neither this viewer nor any other.
@@ -198,7 +210,10 @@ func (v *viewer) failsViewer(now mono.Time) bool {
 		m.unreached = true
 		reach.lose(now)
 	}
-	return (!v.fedWithin(now, starvedAfter) || unreachedFor > unansweredSilence && (neverHeard || reach.unconfirmedFor(now, unansweredDoubt))) && !m.cover.Waking(now)
+	// A stock client whose own link has come back answers a check long before it reports.
+	cutOff := unreachedFor > unansweredSilence && (neverHeard || reach.unconfirmedFor(now, unansweredDoubt)) &&
+		(v.client.overlaps || now.Sub(v.receiver.conn.CheckAnswered()) > unansweredSilence)
+	return (!v.fedWithin(now, starvedAfter) || cutOff) && !m.cover.Waking(now)
 }
 
 // endMigration tells the viewer's backups that its session is over, unless it may go on at one of them.

@@ -109,12 +109,16 @@ func (s standby) seat(m backup.Migration) error {
 	if v.hadBetterAskAgain() {
 		return errors.New("the last edge may have sent the only keyframe for a long time")
 	}
+	if partner := e.roster.find(m.Overlap.Partner); partner != nil {
+		v.seating.seat = partner.seating.seat
+	}
 	if err := e.ledger.book(v); err != nil {
 		return err
 	}
 	if err := e.roster.seat(v, e.migrationLimit(), func() error { return s.resume(m, v) }); err != nil {
 		return err
 	}
+	v.inheritOverlap(m)
 	e.control.unsampledMovers.Add(1)
 	e.register.Add(v.visit.Visit, s.ID())
 	return nil
@@ -157,11 +161,12 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	v := newViewer(e, s.viewing.Request, &s.viewing.Offer)
 	v.session, v.choice, v.entry.serial = s.Session, m.Choice, e.serials.next()
 	v.visit.Visit = s.visit(v, m)
+	v.visit.superseded.Store(m.Overlap.EndsIn > 0)
 	v.client.eager = true // its handshake is long over
 	v.migration.inherited = true
 	v.migration.cover.Inherit(m)
 	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers
-		v.migration.capacity, v.migration.continuing = m.Capacity, true
+		v.migration.capacity, v.migration.unmeasured, v.migration.continuing = m.Capacity, m.Unmeasured, true
 	}
 	v.migration.renewal = m.Renewal
 	v.migration.renewed, v.migration.awaitsKeys = m.Renewed, true
@@ -171,7 +176,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	for i, was := range m.Streams {
 		stream := &v.streams[i]
 		stream.wanted, stream.muted, stream.jumped, stream.inherited = was.Layer, was.Muted, !m.HandedOver, was.Timestamps
-		stream.jumpUnreported = stream.jumped
+		stream.jumpUnreported, stream.carried = stream.jumped, was.Carried
 		stream.frames = cache.MigratedCursor(m.StoppedAt, &e.Store, stream.id, was.Place, m.HandedOver)
 		stream.video.Continue(was.Video, jump(m))
 		if stream.sound != nil {

@@ -41,6 +41,7 @@ type Stats struct {
 	Shed, HandedOver   int                  // viewers
 	MostViewers        int                  // beyond which even movers are refused, if they are like those that it has
 	Lowest, MoversPath overload.Rate        // what the viewers would take of the path on their lowest layers; how much of it movers may fill
+	Unconnected        int                  // sessions in a row that have lately failed to connect; zero if they are few
 	// From an offer to the first frame of its main picture leaving, over the latest joins.
 	FirstFrameP50, FirstFrameP99 time.Duration
 }
@@ -57,6 +58,7 @@ func (e *Edge) Stats() Stats {
 			stats.Lowest = stats.Lowest.Plus(v.demand.sample().Demand[overload.Bottom]).Plus(overload.Rate{Packets: d.Heard})
 		}
 	})
+	stats.Unconnected = e.reach.missed(mono.Now())
 	stats.FirstFrameP50, stats.FirstFrameP99 = e.starts.percentiles(mono.Now())
 	for i := range e.shards {
 		shard := &e.shards[i]

@@ -35,6 +35,7 @@ type stream struct {
 	muted       bool           // the viewer has asked not to be sent its audio for now
 
 	backedUp       media.PublicationName // the latest of which the viewer's backup has been told
+	carried        int                   // as backup.Stream has it from the last edge
 	inherited      []uint32              // the timestamps of the last frames that another edge sent, until this one has found those
 	jumpUnreported bool                  // a migration has made its numbers jump, and no receiver report has covered that yet
 	jumped         bool                  // a migration has made its numbers jump, and the viewer has yet to ask for a keyframe because of that

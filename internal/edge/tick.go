@@ -88,6 +88,7 @@ func (v *viewer) connect(now mono.Time, conn *transport.Conn) bool {
 	}
 	v.link = bwe.NewLink(now, rand.Uint64(), v.streams[0].video.Numbered())
 	v.link.Assume(v.migration.capacity)
+	v.link.AssumeUnmeasured(now, v.migration.unmeasured)
 	v.receiver.conn, v.receiver.feedback = conn, &v.shard.feedback
 	v.link.Observer = &v.receiver
 	if !v.client.browser {

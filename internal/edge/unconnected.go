@@ -154,6 +154,7 @@ func (e *Edge) sweepOffers(now mono.Time) {
 		}
 		if age > connectWithin {
 			v.lapse()
+			v.abortIfBypassed(now)
 		}
 		if !v.seating.seated.Load() {
 			unseated = append(unseated, v)

@@ -159,6 +159,7 @@ func (s series) edge(stats edge.Stats) {
 	s.gauge("viewers", "Seats taken.", float64(stats.Viewers))
 	s.gauge("viewers_frozen", "Viewers whose main picture has stood still for 1.5 s, or lacks a keyframe, while its sender sends.", float64(stats.Frozen))
 	s.gauge("viewers_too_thin", "Viewers whose link has no room for even the lowest layers.", float64(stats.TooThin))
+	s.gauge("sessions_unconnected", "Viewers in a row who never connected, if there were five or more, and the last within 5 minutes.", float64(stats.Unconnected))
 	s.gauge("seats", "The limit for newcomers.", float64(stats.Seats))
 	s.gauge("lowered_viewers", "Viewers who get less than they asked for, because the edge is short of capacity.", float64(stats.Lowered))
 	s.counter("shed_viewers_total", "Viewers sent away, because not even the lowest layers fitted.", uint64(stats.Shed))

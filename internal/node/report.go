@@ -85,6 +85,9 @@ func (n *Node) report() status.Node {
 	if n.edge != nil {
 		stats := n.edge.Stats()
 		report.Audience, report.RequestsReceived = describeAudience(stats), stats.Requests
+		if stats.Unconnected > 0 {
+			report.Warnings = append(report.Warnings, fmt.Sprintf("its last %d viewers never connected: check --announce, and that its --media port is open", stats.Unconnected))
+		}
 		backups := n.backups.Stats()
 		report.Covered, report.CoveredInInterim = backups.Covered, backups.CoveredInInterim
 		report.Room, report.Capacity = n.describeRoom(stats), status.Capacity{Mbit: n.plan.MaxMbit, Packets: n.plan.MaxPackets}

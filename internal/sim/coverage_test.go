@@ -2,7 +2,10 @@ package sim
 
 import (
 	"context"
+	"net/netip"
 	"time"
+
+	"github.com/pion/stun/v4"
 
 	"spillway.example/spillway/internal/node"
 	"spillway.example/spillway/internal/ops/status"
@@ -16,6 +19,7 @@ func init() {
 	schedules["cover-in-the-interim"] = schedule{onlyALowerEdgeIsLeft, 2}
 	schedules["cover-past-an-unheard-arbiter"] = schedule{backupIsCutFromAnArbiter, 4}
 	schedules["cover-against-relays"] = schedule{edgeIsCutOffWithTwoRelays, 6}
+	schedules["migrate-below-in-a-split"] = schedule{selectedEdgeIsCutOffWithAFeed, 4}
 	addKnownIssue("half-of-the-fleet-dies", twoOfFourNodesDie, `died with half of the fleet`)
 }
 
@@ -87,4 +91,28 @@ func twoOfFourNodesDie(w *world) {
 	w.kill(w.edges[1])
 	time.Sleep(resumeWithin)
 	w.expect(crowd, 0, "died with half of the fleet", func(v *watcher) bool { return !v.watchesAt(now()) })
+}
+
+// selectedEdgeIsCutOffWithAFeed has an interim edge take sessions over, while their clients still talk to one that cannot know it.
+func selectedEdgeIsCutOffWithAFeed(w *world) {
+	w.startMigrating(2, func(l *layout) { l.origins, l.relays, l.senderQuery = 3, 0, "?origin=origin-1&priority=2&encoder=own" })
+	w.publish("?origin=origin-3&priority=1&encoder=own")
+	crowd := w.seatOn(w.edges[0], 4)
+	w.drain(w.edges[0])()
+	time.Sleep(resumeWithin)
+	refusals, tap := 0, w.network.Tap
+	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
+		tap(from, to, datagram)
+		var refusal stun.ErrorCodeAttribute
+		if m := new(stun.Message); stun.IsMessage(datagram) && stun.Decode(datagram, m) == nil && refusal.GetFrom(m) == nil && refusal.Code == stun.CodeForbidden {
+			refusals++
+		}
+	}
+	began, heal := now(), w.divide([]*server{w.edges[1], w.origins[2]})
+	time.Sleep(between(w, 3*time.Second, 10*time.Second))
+	heal()
+	time.Sleep(resumeWithin)
+	if w.expectGaps(crowd, began, resumeWithin, resumeWithin); refusals > 0 {
+		w.failf("the edge gave up sessions that live, and refused %d checks", refusals)
+	}
 }

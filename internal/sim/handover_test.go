@@ -206,12 +206,13 @@ func edgeAndBackupAreCutInAHandshake(w *world) {
 // backupIsCutAsAnEdgeDiesInAHandshake keeps the keys from one backup, and also the news that the other has taken over.
 func backupIsCutAsAnEdgeDiesInAHandshake(w *world) {
 	w.startMigrating(3)
-	w.interruptHandshakes(true, func(edge *server) {
+	joining := w.interruptHandshakes(true, func(edge *server) {
 		w.side = map[netip.Addr]int{w.edges[0].addr: 1, w.edges[1].addr: 1, w.edges[2].addr: 1}
 		w.side[w.edges[(slices.Index(w.edges, edge)+1)%len(w.edges)].addr] = 2
 		time.Sleep(100 * time.Millisecond)
 		w.kill(edge)
 	})
+	w.expectConsent(joining)
 }
 
 // edgeDrainsInAHandshake must hand over every stock client that it has answered, even if one of its backups has just been paused.

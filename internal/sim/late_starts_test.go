@@ -2,15 +2,10 @@ package sim
 
 import "time"
 
-// These schedules bring about two known issues in which a stock client's first picture is late.
+// In these schedules a stock client's first picture could be late.
 func init() {
-	for name, play := range map[string]func(*world){
-		"a-stuttering-edge-holds-its-joiners":       edgeStuttersInAHandshake,
-		"an-early-hand-over-skips-the-cached-group": edgeDrainsBeforeTheFirstFrame,
-	} {
-		schedules[name] = schedule{play, 0}
-		knownIssues[name] = knownIssue{name, `started late`, 1, 10}
-	}
+	addKnownIssue("a-stuttering-edge-holds-its-joiners", edgeStuttersInAHandshake, `started late`)
+	schedules["hand-over-before-the-first-frame"] = schedule{edgeDrainsBeforeTheFirstFrame, 10}
 }
 
 func (w *world) expectTimelyStarts(joining audience) {
@@ -31,9 +26,11 @@ func edgeStuttersInAHandshake(w *world) {
 }
 
 // edgeDrainsBeforeTheFirstFrame drains an edge as a stock client joins it, just after a keyframe of a sender that ignores requests.
-// With only one backup, the hand-over comes in the first tick.
+// With only one backup, the hand-over could come before the first frame.
 func edgeDrainsBeforeTheFirstFrame(w *world) {
-	w.startMigrating(2, func(l *layout) { l.deaf, l.group = true, 4*time.Second })
+	w.startMigrating(2, func(l *layout) {
+		l.deaf, l.group, l.viewerPath.Delay = true, 4*time.Second, oneOf(w, l.viewerPath.Delay, time.Millisecond)
+	})
 	w.awaitKeyframe(w.seatMixed(4)[0])
 	joining := w.arrive(1, 0)
 	v := joining[0]

@@ -1,8 +1,14 @@
 package sim
 
 import (
+	"context"
+	"fmt"
+	"strings"
 	"sync"
 	"time"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/sim/simnet"
 )
 
 // The leases prove that two edges never both send on a session. These schedules check that one does: whatever has happened,
@@ -15,7 +21,9 @@ func init() {
 	schedules["outlive-a-backups-restart"] = schedule{backupRestartsDuringAJoin, 4}
 	schedules["outlive-an-unreached-backup"] = schedule{deathBesideAnUnreachedBackup, 6}
 	schedules["outlive-a-failed-heir"] = schedule{drainBesideAFailedBackup, 10}
-	addKnownIssue("newcomers-go-to-an-unreached-edge", newcomersMeetAnUnreachedEdge, `had neither video nor an alert`)
+	schedules["unreached-edge"] = schedule{newcomersMeetAnUnreachedEdge, 8}
+	schedules["outlive-a-lacking-backup"] = schedule{backupLacksAStream, 8}
+	schedules["outlive-own-outages"] = schedule{loneViewerHasOutages, 10}
 }
 
 // calmPeriod is how long a fleet may take to bring every backup back.
@@ -121,9 +129,64 @@ func deathBesideAnUnreachedBackup(w *world) {
 // newcomersMeetAnUnreachedEdge has stock clients come long after one edge was cut from all viewers.
 func newcomersMeetAnUnreachedEdge(w *world) {
 	w.startMigrating(3)
-	w.cut(w.edges[0], viewers)
+	w.seatStock(between(w, 0, 20), w.edges)
+	heal := w.cut(w.edges[0], viewers)
 	time.Sleep(10 * time.Second)
-	crowd := w.seatStock(12, w.edges[1:])
+	var crowd audience
+	for range 20 {
+		crowd = append(crowd, w.seatStock(3, w.edges[1:])...)
+	}
 	time.Sleep(startWithin)
 	w.expect(crowd, 0, "had neither video nor an alert", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
+	w.expect(crowd, 0.25, "was sent to the edge", wasAborted)
+	warns := func() bool {
+		return strings.Contains(fmt.Sprint(must(w.operator(w.origins[0]).Fleet(context.Background())).Nodes), "never connected")
+	}
+	if !warns() {
+		w.failf("the operator is not warned")
+	}
+	heal()
+	time.Sleep(10 * time.Second)
+	if back, _ := w.seatStock(6, w.edges[1:]).split(w.edges[0]); len(back) == 0 || warns() {
+		w.failf("the edge is not back in service")
+	}
+}
+
+// backupLacksAStream cuts a backup from the origin of one of the sessions' two streams, and then stops their edge.
+func backupLacksAStream(w *world) {
+	w.startMigrating(3, func(l *layout) { l.origins, l.relays, l.senderQuery = 2, 0, "?origin=origin-1" })
+	w.publishAs(media.StreamID{Broadcast: broadcast, Stream: "cam"}, "?origin=origin-2")
+	a, b := w.edges[1].machine, w.origins[0].machine
+	w.network.Lost = func(from, to *simnet.Machine) bool { return from == a && to == b || from == b && to == a }
+	time.Sleep(between(w, 4*time.Second, 12*time.Second))
+	crowd := w.arrive(8, time.Second)
+	for _, v := range crowd {
+		v.stock, v.twoLines, v.given, v.query = true, true, w.edges[:1], "?edge=edge-1&streams=game,cam"
+	}
+	time.Sleep(4 * time.Second)
+	began, limit := now(), freeze
+	if oneOf(w, true, false) {
+		w.drain(w.edges[0])
+	} else {
+		w.kill(w.edges[0])
+		limit = resumeWithin
+	}
+	time.Sleep(2 * resumeWithin)
+	w.keepPicture(crowd, since(began), limit)
+}
+
+// loneViewerHasOutages cuts the link of an edge's only viewer. That must not use up the session's places.
+func loneViewerHasOutages(w *world) {
+	w.startMigrating(3)
+	w.leave(w.arrive(1, 0)) // the first viewer is a witness, whose link must lose nothing
+	crowd := w.seatOn(w.edges[0], 1)
+	for range 3 {
+		client := crowd[0].machine
+		w.network.Lost = func(from, to *simnet.Machine) bool { return from == client || to == client }
+		mend := w.fail(w.edges[0], "loses its only viewer", func() { w.network.Lost = w.isCut })
+		time.Sleep(between(w, 1500*time.Millisecond, 2500*time.Millisecond))
+		mend()
+		time.Sleep(resumeWithin)
+		w.expect(crowd, 0, "has left its healthy edge", func(v *watcher) bool { return hasMigrated(v) || !v.watchesAt(now()) })
+	}
 }

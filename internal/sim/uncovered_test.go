@@ -71,22 +71,27 @@ func edgeDiesAsAPassiveClientConnects(w *world) {
 	w.expect(w.viewers, 0, "had neither video nor word of the failure", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
 }
 
-// selectedEdgeStaysAway leaves a stock client at an interim edge. Real clients end a session whose consent checks go unanswered
-// (RFC 7675). The simulated one does not, so the schedule watches the wire for the answers.
+// selectedEdgeStaysAway leaves a stock client at an interim edge.
 func selectedEdgeStaysAway(w *world) {
-	const consentLasts = 25 * time.Second
 	w.startMigrating(2)
 	crowd := w.seatOn(w.edges[0], 1)
-	answeredAt, tap := now(), w.network.Tap
-	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
-		tap(from, to, datagram)
-		if m := new(stun.Message); w.watching[to.Addr()] && stun.Decode(datagram, m) == nil && m.Type == stun.BindingSuccess {
-			answeredAt = now()
-		}
-	}
 	w.drain(w.edges[0])()
 	time.Sleep(4 * time.Second)
 	w.drain(w.edges[1])
+	w.expectConsent(crowd)
+}
+
+// expectConsent waits for as long as real clients keep a session whose consent checks go unanswered (RFC 7675).
+// The simulated one does not end its session for that, so this watches the wire for the answers.
+func (w *world) expectConsent(crowd audience) {
+	const consentLasts = 25 * time.Second
+	answeredAt, tap := map[netip.Addr]time.Duration{}, w.network.Tap
+	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
+		tap(from, to, datagram)
+		if m := new(stun.Message); stun.IsMessage(datagram) && stun.Decode(datagram, m) == nil && m.Type == stun.BindingSuccess {
+			answeredAt[to.Addr()] = now()
+		}
+	}
 	time.Sleep(consentLasts + resumeWithin)
-	w.expect(crowd.watchingAt(now()), 0, "had video, but no consent check was answered", func(*watcher) bool { return now()-answeredAt > consentLasts })
+	w.expect(crowd.watchingAt(now()), 0, "had video, but no consent check was answered", func(v *watcher) bool { return now()-answeredAt[v.machine.Addr()] > consentLasts })
 }

@@ -41,6 +41,7 @@ type watcher struct {
 	stock       bool // its offer has none of our flags, and it makes no other once it has had a session
 	counterMode bool // it has only AES-CM
 	unnumbered  bool // it does not offer transport-cc
+	twoLines    bool // its query names two streams, and only the first is recorded
 	// wire, if set, stands between a session and its own.
 	wire func(open func(dial.Receiver) dial.Wire, receiver dial.Receiver) dial.Wire
 	// bearsOut, if set, reports whether a reason of the client's own is true of that wire.
@@ -117,7 +118,10 @@ func (v *watcher) begin() {
 	if w.layout.sound {
 		config.Offer = viewer.NewOffer(1, 1)
 	}
-	if witness := v.id%4 == 0; witness {
+	if v.twoLines {
+		config.Offer = viewer.NewOffer(2, 0)
+	}
+	if witness := v.id%4 == 0 && !v.twoLines; witness {
 		path.Loss, config.Tap = 0, v.tap
 	}
 	v.machine = w.newClient(path)
@@ -186,7 +190,10 @@ func (v *watcher) Wire(_ string, receiver dial.Receiver) dial.Wire {
 func (v *watcher) Leave(location string) { go v.signaller.Leave(location) }
 
 // Frame holds the fleet to P1 and P2 at the decoder.
-func (v *watcher) Frame(_ mono.Time, _ int, codec media.Codec, frame *assemble.Frame) {
+func (v *watcher) Frame(_ mono.Time, line int, codec media.Codec, frame *assemble.Frame) {
+	if v.twoLines && line > 0 {
+		return
+	}
 	if codec == media.Opus {
 		v.sounds = append(v.sounds, sound{now(), binary.BigEndian.Uint32(frame.Payloads[0][1:])})
 		return

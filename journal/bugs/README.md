@@ -9,7 +9,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
-- [A session that is handed over before its first frame waits for a new keyframe](early-hand-over-skips-the-cache.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
@@ -20,7 +19,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [A frame comes just over 1 s late when a relay's uplink narrows](narrowed-relay-makes-a-frame-late.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
-- [Newcomers go to an edge that no viewer reaches](newcomers-go-to-an-unreached-edge.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
@@ -36,7 +34,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
-- [Newcomers go to an edge that no viewer reaches](newcomers-go-to-an-unreached-edge.md)
 - [Open finds of f187c207](open-finds.md)
 
 ## Partly fixed
@@ -107,6 +104,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
+- [A session goes to a backup that lacks one of its streams](backup-lacks-a-stream.md)
 - [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
 - [A session loses its backups for good](backups-lost-for-good.md)
 - [A bad line and a restart let a holder back in](bad-line-at-a-start.md)
@@ -164,10 +162,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A drained edge kept a cut-off sender on air, and everyone was dark](drained-edge-keeps-a-sender-on-air.md)
 - [Clients drifted away from the address that they were given](drifting-through-doors.md)
 - [The session log says `moved` of sessions that were dropped](dropped-sessions-are-logged-as-moved.md)
+- [A session that is handed over before its first frame waits for a new keyframe](early-hand-over-skips-the-cache.md)
 - [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
 - [Streams that ended together stayed listed](ended-streams-stayed-listed.md)
 - [An export takes damage for a live copy](export-passes-over-damage.md)
+- [A session that migrates in a split also gets a line that says `edge-failed`](false-edge-failed-line.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)
 - [The pages gave false reasons and states](false-states-on-the-pages.md)
 - ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)
@@ -198,6 +198,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
 - [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
+- [An edge that cannot measure a migrated viewer's link picks the wrong layer](heir-picks-the-wrong-layer.md)
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
@@ -267,6 +268,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A door that had not met its fleet said that sessions did not exist](new-door-denied-sessions.md)
 - [An edge's viewers get no backups in its first half second](new-edge-has-no-backups.md)
 - [A new relay had nothing from before its fetch](new-relay-lacked-earlier-chunks.md)
+- [Newcomers go to an edge that no viewer reaches](newcomers-go-to-an-unreached-edge.md)
 - [Beside a silent machine, a page whose stream had ended never found the next](next-stream-never-found.md)
 - [`SpillwaySeatsRunningOut` cannot fire with a reserve](no-alert-with-a-reserve.md)
 - [A newcomer in a split fleet was told of no door on the other side](no-door-across-a-split.md)
@@ -295,6 +297,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)
 - [An outage was taken for the end of a picture](outage-taken-for-end-of-picture.md)
 - [A sender whose packets overtook each other was asked for a fifth of them again](overtaken-packets.md)
+- [An outage of a lone viewer's link uses up its session's places](own-outage-uses-up-places.md)
 - [Packagers on two sides of a split give two senders the same numbers](packagers-disagree-across-a-split.md)
 - [A page that had waited for minutes gave up for good](page-runs-out-of-peers.md)
 - [Two alerts paged for viewers who had no trouble](pages-for-a-senders-trouble.md)
@@ -337,6 +340,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Requests for repairs swamped the sender's uplink](repair-storm.md)
 - [A frame that had been given up was repaired 2 s late](repair-two-seconds-late.md)
 - [A repeated ICE restart got no credentials](repeated-ice-restart.md)
+- [A replaced session that migrates is never ended](replaced-session-outlives-a-migration.md)
 - [A moved viewer's timestamps went back by hours](reports-without-a-clock.md)
 - [A request about a moving session gets a wrong answer](request-misses-a-moving-session.md)
 - [Two keyframe requests reached the sender together](requests-after-a-stall.md)

@@ -1,6 +1,6 @@
 # A session that is handed over before its first frame waits for a new keyframe
 
-State: open
+State: fixed
 
 Found by: [the outside check](../outside-check.md)
 
@@ -10,6 +10,6 @@ Three viewers, in two runs, connected just after a keyframe. Their video began a
 **Cause.** With one backup, the hand-over needs no round trip, and comes in the session's first tick. The backup places its cursor as for any migration, after the moment at which the last edge stopped.
 So it passes over the cached group, although the viewer has been sent nothing. In the simulation, six of six seeds show this with one backup, and none of six with two.
 
-**Options, not built.** The edge could send the first keyframe before it hands over. Or the hand-over could say that no video has ever been sent, so that the backup starts the viewer as a newcomer.
+**Fix.** A planned hand-over waits for a newcomer's first frame, for up to 1 s.
 
-**Test.** `TestKnownIssues/an-early-hand-over-skips-the-cached-group`.
+**Test.** The schedule `hand-over-before-the-first-frame`.

@@ -1,11 +1,15 @@
 # Newcomers go to an edge that no viewer reaches
 
-State: open
+State: fixed
 
 Found by: model testers of the record of requests and of operating
 
 The finds are history-25 and night-9 of f187c207. About 40% of newcomers got neither video nor a reason, and nothing warned the operator.
 
-**Cause.** `reach.doubted` lapses after 6 s, and the edge is then the emptiest.
+**Cause.** `reach.doubted` lapses after 6 s, and the edge is then the emptiest. A backup aborted a handshake only if its owner fell silent.
 
-No fix has been tried. [The design](../sessions-outlive-faults.md#what-remains) has one. `TestKnownIssues/newcomers-go-to-an-unreached-edge` is expected to fail.
+**Fix.** The doubt lapses for one offer (`reach.lastChoice`). The edge has its backups abort the handshake of a stock client that they have heard for 2 s, and it has not. Five sessions in a row that never connect raise a warning and an alert.
+
+**Cost.** The viewer who tests the edge gets the alert and no video. Only a viewer can show that the edge is reached again.
+
+**Test.** In the schedule `unreached-edge`, 21 of 60 newcomers had neither video nor an alert before.

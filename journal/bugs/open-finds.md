@@ -33,8 +33,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | gateway-16 | SRT frames of 1.5 MB or more are lost, where the limit is 2.3 MB |
 | gateway-18 | `/readyz` is 200 at a gateway that can check no token |
 | gateway-19 | An SRT caller with `tlpktdrop=0` is refused without a line in the log |
-| history-25 | While viewers cannot reach one of three edges, doors send it 4 in 10 newcomers. Stock ones get neither video nor a reason |
-| history-22 | A session that migrates in a split also gets a line that says `edge-failed` |
 | history-10 | N11 |
 | history-11 | N12 |
 | history-12 | N13 |
@@ -48,11 +46,7 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | leads-16 | A draining node takes a new ffmpeg sender and then closes it, so its stream is off the air. |
 | leads-17 | One large Opus packet ends a gateway's whole feed, with its video. |
 | leads-18 | The shipped Varnish rules refuse a good Bearer token. |
-| migrate-16 | An interim edge sends the best layer into a link that does not carry it, so there is no video until the dead edge is back |
-| migrate-9 | A replaced session that migrates is not ended, and takes a second seat |
-| migrate-11 | A drain puts every viewer without transport-cc on the lowest layer for a group |
 | night-3 | After a finished rolling restart, one edge's death ends stock viewers that `status` calls covered |
-| night-9 | An edge whose media port is closed leaves newcomers dark, with no alert and no warning |
 | packager-13 | The replay of a stream from the publish page never starts |
 | packager-12 | A sender without audio makes the replay hang or skip, or never start |
 | packager-5 | Stock HLS players freeze when a standby has fewer layers, or a layer or the audio stops |
@@ -65,7 +59,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | packager-7 | Retention sets a replay's sequence numbers back to 0 |
 | packager-19 | A packager that is back at its address can still cause 404 (close to N67) |
 | state-24 | Step 2 of rotating the secret stops a stock hls.js player for good. |
-| connect-1 | After two short outages of its own link, a covered Firefox viewer goes dark at one edge's death |
 | connect-2 | A burst over 50 Mbit/s costs a feed its standby for good, and a stale 413 later blocks its failover |
 | connect-3 | Plain RTMP at the RTMPS port counts as `unavailable`, and no setting is named |
 | tools-6 | Step 3 of a rotation voids the tickets of viewers who have no old token |
@@ -78,23 +71,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | web-10 | The bar is 473 px wide. Statistics and Full screen are off the screen |
 | web-11 | Nothing until a reload |
 | web-18 | The largest one's chart; "No broadcast matches" |
-
-## ledger-1: sessions go to a backup that lacks one of their streams
-
-- **Trigger.** `game` is at o1 and `cam` at o2, with no relays. e2 has been cut from o1 for 8 s, and e3 is whole. e1, whose stock viewers watch both streams, is drained (or killed, `FAULT=kill`).
-- **Expected.** They go on at e3. **Got.** All whose first backup is e2 (6 or 7 of 12) have no `game` for the remaining 12 s, with no alert. Sessions of one stream (`STREAMS=game`) do reach e3.
-- **Promises.** MG6, OP18, P5, B5. The manual admits that a session stays at an edge which loses a stream, but not that it is moved to one while its other backup has all. Related to history-3 and crowd-10.
-- **Counts.** 4 of 4 (three drains, one kill). Controls 0 of 2.
-- **Cause.** `Edge.Condition` (`internal/edge/standby.go`) has one `Serving` bit for all streams, on which `lineup.takes` relies; after a death, succession goes by rank. Afterwards `viewer.fedWithin` is true through the other stream, and `seekMore` (`lack.go`) skips stock clients.
-- **Fix.** Have backups report the streams that they lack, and hand a session on to one that has them all.
-
-## connect-1
-
-- Trigger: three edges, two origins, one stock Firefox viewer. Its link is out twice for 3 s. Later its edge is killed and stays away.
-- Got: each outage moved the session to another edge. It counted as covered. After the kill it played for 26 s, and then failed for good, beside two healthy edges.
-- Cause (inferred from the viewer gauges and docs/backups.md): an edge whose only viewers are silent takes itself for cut off, and hands over (MG7). Two such moves leave
-  the client on its highest candidate, so the first real failure puts it in the interim. The ending is N16's; the trigger is new.
-- A lone GStreamer viewer was not moved, and survived (one run).
 
 ## connect-2
 

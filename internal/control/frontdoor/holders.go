@@ -100,7 +100,7 @@ func (h *Holders) rebind(id, shown string, order renewalOrder) error {
 		return scope.Allows(held.needs.Stream)
 	default:
 		if !held.narrowed() {
-			time.AfterFunc(longestOverlap, func() { h.endIfNarrowed(id) })
+			time.AfterFunc(signal.LongestOverlap, func() { h.endIfNarrowed(id) })
 		}
 		held.narrower = holder
 	}

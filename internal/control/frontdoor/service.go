@@ -101,15 +101,13 @@ type SessionService struct {
 	// MinBitrate returns the rate of a stream's lowest layer in bit/s, or zero if it is not live.
 	MinBitrate func(media.StreamID) int
 
-	replacements *replacements
-	restarting   *sync.Mutex // orders ICE restarts
+	restarting *sync.Mutex // orders ICE restarts
 }
 
 // Open makes the session service answer calls at the endpoint.
 func (d SessionService) Open(calls *rpc.Endpoint) {
 	d.restarting = new(sync.Mutex)
 	if d.Edge != nil {
-		d.replacements = &replacements{session: d.Session, partners: map[string]string{}}
 		watchCall.Handle(calls, d.watch)
 		noShowCall.Handle(calls, func(_ context.Context, serial uint64) (bool, error) { return d.Edge.NeverConnected(serial), nil })
 		streamsCall.Handle(calls, func(_ context.Context, r listingRequest) (Listing, error) { return d.Streams(r.Broadcasts) })
@@ -156,12 +154,6 @@ func (d SessionService) load(role fleet.Role) signal.Load {
 }
 
 func (d SessionService) watch(ctx context.Context, request signal.WatchRequest) (placement.Reply, error) {
-	var granted string
-	if old := request.Replaces; old != "" && d.replacements.begin(old) {
-		defer func() { d.replacements.finish(old, granted) }()
-	} else {
-		request.Replaces = ""
-	}
 	reply, err := d.admit(ctx, fleet.Edge, viewerHolding(request), func() (signal.Grant, error) {
 		grant, err := d.Edge.Watch(request)
 		d.Credits.ChargeOffer(mono.Now(), request.Door, err == nil)
@@ -169,7 +161,6 @@ func (d SessionService) watch(ctx context.Context, request signal.WatchRequest) 
 	})
 	reply.Load.Credit = d.Credits.GrantTo(mono.Now(), request.Door)
 	if err == nil {
-		granted = reply.Grant.Session
 		for _, wanted := range request.Streams {
 			reply.Grant.MinBitrate += d.MinBitrate(media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream})
 		}

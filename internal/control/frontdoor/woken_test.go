@@ -24,3 +24,10 @@ func TestAWokenEdgeKeepsNoSeatForADoorThatHasStoppedWaiting(t *testing.T) {
 		t.Errorf("it says %v, and has closed the session: %v", err, closed)
 	}
 }
+
+type closable struct {
+	Session
+	close func()
+}
+
+func (c closable) Close() { c.close() }

@@ -34,6 +34,9 @@ type PublishRequest struct {
 	Message timed.Message
 }
 
+// LongestOverlap is how long two sessions may share a seat. It allows for two of the longest groups that an edge carries.
+const LongestOverlap = 25 * time.Second
+
 // WatchRequest is an authorised WHEP offer.
 type WatchRequest struct {
 	Broadcast string

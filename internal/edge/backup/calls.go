@@ -57,6 +57,7 @@ func (l *line) close() {
 type outbox struct {
 	begun     []*introduction
 	ended     []HoldID
+	aborted   []HoldID
 	proposals []*proposal // kept while they are wanted
 	transfers []transfer  // kept until they are confirmed
 
@@ -118,7 +119,7 @@ func (p *peer) tendCalls(now mono.Time) mono.Time {
 
 // urgent reports whether something should not wait for the next regular call.
 func (p *peer) urgent() bool {
-	return len(p.begun) > 0 || len(p.transfers) > 0 || p.probed || len(p.claims) > 0 || p.pact != nil && p.pact.urgent()
+	return len(p.begun) > 0 || len(p.aborted) > 0 || len(p.transfers) > 0 || p.probed || len(p.claims) > 0 || p.pact != nil && p.pact.urgent()
 }
 
 func (p *peer) callAt() mono.Time {
@@ -160,7 +161,7 @@ func (p *peer) call(now mono.Time) {
 	slices.SortStableFunc(p.claims, func(a, b claim) int { return cmp.Compare(a.pact.Serial, b.pact.Serial) })
 	c := &call{at: now, pact: p.pact, begun: take(&p.begun, maxBatch), asked: p.dueProposals(now), claims: p.claims}
 	s.calls++
-	c.request = Request{From: s.self, To: p.process, Serial: s.calls, Answered: p.lastRead, Ended: take(&p.ended, maxNews)}
+	c.request = Request{From: s.self, To: p.process, Serial: s.calls, Answered: p.lastRead, Aborted: take(&p.aborted, maxNews), Ended: take(&p.ended, maxNews)}
 	for _, b := range c.begun {
 		c.request.Begun, p.newsUntil = append(c.request.Begun, b.Introduction), now.Add(newsTime)
 	}

@@ -128,6 +128,11 @@ func (c *Cover) Outdated() {
 	}
 }
 
+// MayGoBelow reports whether a backup that could take the session over would serve it only in the interim. The client would then go on talking to this edge.
+func (c *Cover) MayGoBelow() bool {
+	return c.leases != nil && slices.ContainsFunc(c.leases.bonds[:], func(b *bond) bool { return b != nil && !b.session.lineup.Load().mayStayAt(b.place) })
+}
+
 // Near reports whether the session has backups, and all of them are so near that a frame can wait for a renewal.
 func (c *Cover) Near() bool {
 	owned := c.owned()
@@ -196,7 +201,9 @@ func (c *Cover) Dismiss() {
 	l := c.leases
 	if owned := l.session.Swap(nil); owned != nil {
 		l.service.tasks.Put(func() { l.service.dismiss(owned) })
-		c.upkeepAt = 0
+		if c.upkeepAt = 0; owned.aborted.Load() {
+			l.service.kick()
+		}
 	}
 }
 

@@ -88,7 +88,7 @@ func newRig(t *testing.T) *rig {
 	r.backup = services[members[1].Name]
 	time.Sleep(time.Second)
 	r.cover.Init(services[members[0].Name])
-	r.cover.Introduce(Description{Session: "one"}, new(Viewing))
+	r.cover.Introduce(Description{Session: "one"}, new(Viewing), "")
 	for range time.Second / tick {
 		r.step()
 	}

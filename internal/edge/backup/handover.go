@@ -74,6 +74,8 @@ func (c *Cover) Interim() (interim, over bool) {
 type Motive struct {
 	Failing bool // the edge cannot serve it, so any backup that reaches the viewer is better
 	Leaving bool // the edge drains, so in the end any backup with a seat is better than a goodbye
+	Lacking bool // the edge lacks one of its streams, so a backup that has them all is better, if the session can stay there
+	Unsure  bool // the fault may be in the viewer's own link, whose return a backup can notice first
 }
 
 const (
@@ -81,19 +83,22 @@ const (
 	nextHeirAfter = 400 * time.Millisecond
 	// UnheardWait is how long a drain waits for a viewer to answer an heir. Its own link may be down for the moment.
 	UnheardWait = 1500 * time.Millisecond
+	// feedbackWait is how long after it has answered an heir a viewer's feedback may take to reach the owner.
+	feedbackWait = 300 * time.Millisecond
 	// catchUpWait is how long a session that is being served waits for its heir's streams.
 	catchUpWait = 8 * time.Second
 )
 
 // settlesFor reports whether a verdict is good enough, so long after the search for an heir began.
 func (m Motive) settlesFor(v Verdict, waited time.Duration) bool {
-	return v >= Ready || v == Behind && (m.Failing || waited >= catchUpWait) || v == Unheard && m.Leaving && waited >= UnheardWait
+	return v >= Ready || v == Behind && (m.Failing || waited >= catchUpWait && (m.Leaving || !m.Lacking)) || v == Unheard && m.Leaving && waited >= UnheardWait
 }
 
 // heirSearch is a session's state while it is to be handed over.
 type heirSearch struct {
 	proposals
 	since, triedAt mono.Time
+	unsettledAt    mono.Time // when no verdict last was good enough
 }
 
 // findHeir proposes the hand-over to the session's takers, and returns the first that has confirmed enough.
@@ -104,18 +109,22 @@ func (l *leases) findHeir(now mono.Time, owned *session, lineup *lineup, motive 
 	l.search.triedAt = now
 	waited, best := now.Sub(l.search.since), Declined
 	for r, i := range lineup.backups() {
-		if !lineup.takes(i) {
+		if !lineup.takes(i) || motive == (Motive{Lacking: true}) && !lineup.mayStayAt(i) {
 			continue
 		}
 		terms := Proposal{Hold: HoldID{owned.description.Session, lineup.Places[i].Hold}, Lags: lags}
 		if verdict := l.search.ask(now, lineup, r, i, terms); verdict > best {
 			rank, place, best = r, i, verdict
 		}
-		if motive == (Motive{}) || waited < nextHeirAfter || best >= Behind {
+		if motive == (Motive{}) || waited < nextHeirAfter || best >= Behind && motive.settlesFor(best, waited) {
 			break
 		}
 	}
-	return rank, place, motive.settlesFor(best, waited)
+	if !motive.settlesFor(best, waited) {
+		l.search.unsettledAt = now
+		return 0, 0, false
+	}
+	return rank, place, !motive.Unsure || now.Sub(l.search.unsettledAt) >= feedbackWait
 }
 
 // HandOver gives the session to a backup, if one can take it. The caller must then abandon the session, and send nothing more.

@@ -30,8 +30,8 @@ func (p *peer) introduce(b *introduction) {
 }
 
 // Introduce chooses a new session's backups, and returns their names and candidates for the answer.
-// It waits for a round trip to them. Any goroutine but a shard may call it.
-func (c *Cover) Introduce(description Description, viewing *Viewing) (names []string, candidates [][]transport.Candidate) {
+// One that replaces another session of this edge gets the same. It waits for a round trip to them. Any goroutine but a shard may call it.
+func (c *Cover) Introduce(description Description, viewing *Viewing, replaced string) (names []string, candidates [][]transport.Candidate) {
 	var err error
 	if description.Viewing, err = pack(viewing); err != nil {
 		c.leases.service.config.Log.Error("a session cannot be described to its backups", "error", err)
@@ -46,10 +46,23 @@ func (c *Cover) Introduce(description Description, viewing *Viewing) (names []st
 	if stock && len(chosen) < lease.MaxBackups && s.awaitNewEdges() {
 		chosen = s.chooseBackups(s.clock.look(), homes, stock)
 	}
+	if old := s.sessions[replaced]; old != nil {
+		chosen = old.sameBackups(s.clock.look(), chosen)
+	}
 	if stock && len(chosen) == 0 {
 		chosen = s.awaitedEdge(s.clock.look())
 	}
 	return c.introduce(&description, chosen, Lineup{Stock: stock, Follows: knownToFollow(&description, &viewing.Offer)})
+}
+
+// sameBackups returns those of the session's backups that are usable, and fills them up from others.
+func (owned *session) sameBackups(now mono.Time, others []*peer) (same []*peer) {
+	for _, p := range slices.Concat(owned.counted[:], others) {
+		if p != nil && p.mayBackUp(now) && len(same) < lease.MaxBackups && !slices.Contains(same, p) {
+			same = append(same, p)
+		}
+	}
+	return same
 }
 
 // awaitedEdge returns the edge that answered last, if it may only be restarting. A session without any backup keeps a place for it.

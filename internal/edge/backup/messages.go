@@ -27,6 +27,7 @@ type Request struct {
 	Serial, Answered uint64
 
 	Begun     []Introduction `codec:",omitempty"`
+	Aborted   []HoldID       `codec:",omitempty"` // whose viewers cannot reach the owner, and are to be told so
 	Ended     []HoldID       `codec:",omitempty"` // that are no longer needed
 	Proposals []Proposal     `codec:",omitempty"`
 	Transfers []Transfer     `codec:",omitempty"`
@@ -190,16 +191,24 @@ type Place struct {
 
 // State is where a session stood when its owner asked for a lease.
 type State struct {
-	Secrets  *transport.Secrets `codec:"-"` // they travel in the Lease
-	Reports  uint32             // RTCP packets so far
-	Numbered repair.Seq         // the latest transport-wide number
-	Choice   uint32             // the serial number of the viewer's latest choice of layers
-	Renewed  *signal.Holder     `codec:",omitempty"` // of the token that the session runs on, unless that is its offer's
-	Capacity float64            // of the viewer's link, in bit/s; zero if it is not known
-	Planned  bool               `codec:",omitempty"` // the owner has chosen to hand the session over, and has not failed it
-	Streams  []Stream
-	History  audience.History
-	Renewal  uint32 `codec:",omitempty"` // the serial number of the latest renewal of its token
+	Secrets    *transport.Secrets `codec:"-"` // they travel in the Lease
+	Reports    uint32             // RTCP packets so far
+	Numbered   repair.Seq         // the latest transport-wide number
+	Choice     uint32             // the serial number of the viewer's latest choice of layers
+	Renewed    *signal.Holder     `codec:",omitempty"` // of the token that the session runs on, unless that is its offer's
+	Capacity   float64            // of the viewer's link, in bit/s; zero if it is not known
+	Planned    bool               `codec:",omitempty"` // the owner has chosen to hand the session over, and has not failed it
+	Streams    []Stream
+	History    audience.History
+	Renewal    uint32  `codec:",omitempty"` // the serial number of the latest renewal of its token
+	Unmeasured float64 // as bwe.Link.Unmeasured
+	Overlap    Overlap
+}
+
+// Overlap ties together two sessions of which one replaces the other.
+type Overlap struct {
+	Partner string        // empty if there is none
+	EndsIn  time.Duration // until the older session is ended; zero for the newer
 }
 
 // Stream is the state of one of a session's streams.
@@ -209,4 +218,5 @@ type Stream struct {
 	Place        cache.Place
 	Video, Audio egress.Numbers
 	Timestamps   []uint32 `codec:",omitempty"` // of the last video frames, newest first, for the backup to repair; only in a hand-over
+	Carried      int      // how many layers, from the lowest, the viewer's link has been carrying. Release 0.7.0 leaves it zero
 }

@@ -13,7 +13,7 @@ import (
 // A proposal gives nobody a right to send, and may be repeated or lost.
 
 const (
-	// proposalGap is the time between the calls that ask an heir for its verdict.
+	// proposalGap is the least time between the calls that ask an heir for its verdict. It grows with the proposal's age.
 	proposalGap = 20 * time.Millisecond
 	// proposalTime is how long a proposal stands after it was last wanted, and how long a verdict holds.
 	proposalTime = 500 * time.Millisecond
@@ -29,6 +29,7 @@ const (
 type proposal struct {
 	Proposal
 	heir        *peer
+	madeAt      mono.Time
 	wantedUntil atomic.Int64 // a mono.Time; the session moves it on
 
 	// The Service writes these.
@@ -47,7 +48,7 @@ func (all *proposals) ask(now mono.Time, l *lineup, r lease.Rank, place int, ter
 			return p.verdictAt(now)
 		}
 	}
-	p = &proposal{Proposal: terms, heir: heir}
+	p = &proposal{Proposal: terms, heir: heir, madeAt: now}
 	p.wantedUntil.Store(int64(now.Add(proposalTime)))
 	all[r] = p
 	heir.service.tasks.Put(func() { heir.proposals = append(heir.proposals, p) })
@@ -73,10 +74,11 @@ func (all *proposals) end() {
 
 // dueAt returns when to ask the heir again.
 func (p *proposal) dueAt() mono.Time {
-	if Verdict(p.verdict.Load()) == Ready {
-		return mono.Time(p.judgedAt.Load()).Add(proposalTime / 2)
+	judgedAt, gap := mono.Time(p.judgedAt.Load()), proposalTime/2
+	if Verdict(p.verdict.Load()) != Ready {
+		gap = min(gap, max(proposalGap, judgedAt.Sub(p.madeAt)/16))
 	}
-	return mono.Time(p.judgedAt.Load()).Add(proposalGap)
+	return judgedAt.Add(gap)
 }
 
 // dropLapsedProposals forgets those that their sessions no longer want.

@@ -17,6 +17,8 @@ type session struct {
 	lineup      atomic.Pointer[lineup]                 // the Service writes it
 	viewer      atomic.Pointer[netip.AddrPort]         // where this edge reaches it; the session's shard writes it
 	leased      [lease.MaxBackups]atomic.Pointer[bond] // those whose backups have the keys and a path; likewise
+	heardAt     atomic.Int64                           // when a backup was first known to have heard the viewer
+	aborted     atomic.Bool                            // its backups are to end its handshake when they are dismissed
 	recalls     []recalls                              // by place
 	introducing int                                    // how many introductions are under way
 	dismissed   bool                                   // its backups are no longer needed
@@ -139,7 +141,10 @@ func (s *Service) dismiss(owned *session) {
 	l := owned.lineup.Load()
 	for i, p := range l.peers {
 		if place := l.Places[i]; place.Process != 0 && place.Process == p.process {
-			p.ended = append(p.ended, HoldID{owned.description.Session, place.Hold})
+			hold := HoldID{owned.description.Session, place.Hold}
+			if p.ended = append(p.ended, hold); owned.aborted.Load() {
+				p.aborted = append(p.aborted, hold)
+			}
 		}
 	}
 }
@@ -178,6 +183,7 @@ func (p *peer) holdReached(r Reached) {
 			p.service.choice.sweepAt = 0
 		}
 		owned.recalls[i] = recalls{}
+		owned.heardAt.CompareAndSwap(0, int64(mono.Now()))
 		owned.changePlace(i, func(place *Place) { place.Paths, place.Recalled = r.Paths, false })
 	}
 }

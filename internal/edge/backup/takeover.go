@@ -38,6 +38,7 @@ type Migration struct {
 	Viewing    *Viewing
 	Sealed     uint64         // the count of packets to go on from
 	StoppedAt  mono.Time      // from when the last owner sends nothing
+	StatedAt   mono.Time      // when the State came
 	HandedOver bool           // the State is where the last owner stopped, and not some seconds before
 	Viewer     netip.AddrPort // where the last owner reached the viewer; zero if that is not known
 	HasTaker   bool           // a later backup, at which the session could stay, has a feed and room
@@ -68,7 +69,7 @@ func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) *Migr
 	delete(s.wards, w.id.Session)
 	owned := s.newSession(w.description, s.succeed(&w.latest, w.paths, handedOver))
 	s.arriving[w.id.Session] = w
-	m := &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, HandedOver: handedOver, Viewer: w.latest.Path.Peer, service: s, session: owned, ward: w}
+	m := &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, StatedAt: w.notedAt, HandedOver: handedOver, Viewer: w.latest.Path.Peer, service: s, session: owned, ward: w}
 	if w.paths == nil {
 		m.passOnUntil = mono.Now().Add(passOnWithin)
 	}

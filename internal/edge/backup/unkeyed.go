@@ -72,3 +72,18 @@ func (s *Service) abortUnkeyed(o *owner) {
 		s.kick()
 	})
 }
+
+// HeardElsewhereFor returns for how long a backup is known to have heard the viewer. Any goroutine may call it, and Abort too.
+func (c *Cover) HeardElsewhereFor(now mono.Time) time.Duration {
+	if owned := c.owned(); owned != nil && owned.heardAt.Load() != 0 {
+		return now.Sub(mono.Time(owned.heardAt.Load()))
+	}
+	return 0
+}
+
+// Abort has the backups end the viewer's handshake once they are dismissed.
+func (c *Cover) Abort() {
+	if owned := c.owned(); owned != nil {
+		owned.aborted.Store(true)
+	}
+}

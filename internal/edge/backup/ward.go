@@ -47,6 +47,7 @@ type ward struct {
 	owner       *owner // the latest to speak of it
 	hold        lease.Hold
 	latest      Lease
+	notedAt     mono.Time  // when that came
 	paths       []udp.Ends // on which it has heard the viewer
 	connected   bool       // the viewer is known to have finished its handshake
 }
@@ -61,7 +62,7 @@ func (w *ward) Closed() { w.service.tasks.Put(func() { w.service.drop(w) }) }
 // note takes a lease in place of the last one. A lease leaves out what the backup already has.
 func (w *ward) note(l *Lease) {
 	l.Secrets, l.Lineup = cmp.Or(l.Secrets, w.latest.Secrets), cmp.Or(l.Lineup, w.latest.Lineup)
-	w.latest, w.connected = *l, true
+	w.latest, w.notedAt, w.connected = *l, mono.Now(), true
 }
 
 // ward returns the ward of a hold, or nil if that is spent.
@@ -70,6 +71,14 @@ func (s *Service) ward(hold HoldID) *ward {
 		return w
 	}
 	return nil
+}
+
+// StandsBy reports whether the edge backs a session up, or is taking it over.
+func (s *Service) StandsBy(session string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.runTasks()
+	return s.wards[session] != nil || s.arriving[session] != nil
 }
 
 // backUp answers the part of a request that is for a backup.
@@ -86,6 +95,12 @@ func (s *Service) backUp(connection context.Context, request *Request, reply *Re
 		return
 	}
 	o.calledAt = s.clock.now()
+	for _, hold := range request.Aborted {
+		if w := s.ward(hold); w != nil && !w.connected {
+			s.drop(w)
+			w.standby.Abort()
+		}
+	}
 	for _, hold := range request.Ended {
 		if w := s.ward(hold); w != nil {
 			s.drop(w)

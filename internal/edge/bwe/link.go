@@ -216,3 +216,22 @@ func (l *Link) Capacity() float64 { return l.capacity.rate }
 
 // Assume gives a new link the rate that another edge has measured, until it has a measurement of its own.
 func (l *Link) Assume(rate float64) { l.capacity.rate = rate }
+
+// Unmeasured returns the rate that a link without transport-cc is taken to carry. It is zero for any other, or if that is too early to say.
+func (l *Link) Unmeasured(now mono.Time) float64 {
+	if l.capacity.rate > 0 || l.feedbackAt != 0 || now < l.patientTill {
+		return 0
+	}
+	limit, _ := l.limit.at(now)
+	return min(limit, maxRate)
+}
+
+// AssumeUnmeasured gives a new link what Unmeasured has returned at another edge, so that it does not wait for a measurement again.
+func (l *Link) AssumeUnmeasured(now mono.Time, rate float64) {
+	if rate == 0 {
+		return
+	}
+	if l.patientTill = now; rate < maxRate {
+		l.impose(now, tooThin, rate)
+	}
+}

@@ -41,7 +41,7 @@ type Conn struct {
 	// challenge is nil until the peer has asked for its media at another host.
 	challenge     *challenge
 	check         *challenge // nil unless Check awaits an answer
-	answersChecks bool
+	checkAnswered mono.Time
 
 	dtls      *DTLS
 	prompter  *prompter   // nil but in a viewer's handshake

@@ -60,7 +60,10 @@ func (c *Conn) ForgetCheck() { c.check = nil }
 func (c *Conn) Checking() bool { return c.check != nil }
 
 // AnswersChecks reports whether the peer has ever answered Check.
-func (c *Conn) AnswersChecks() bool { return c.answersChecks }
+func (c *Conn) AnswersChecks() bool { return c.checkAnswered != 0 }
+
+// CheckAnswered returns when it last did.
+func (c *Conn) CheckAnswered() mono.Time { return c.checkAnswered }
 
 func (c *Conn) sendCheck(ch *challenge) {
 	if request := c.session.buildCheck(ch.id, c.role()); request != nil {
@@ -93,7 +96,7 @@ func (c *Conn) consented(now mono.Time, from path, datagram []byte) {
 		c.moveTo(from)
 		c.heard = now
 	case answers(c.check) && from == c.path:
-		c.heard, c.check, c.answersChecks = now, nil, true
+		c.heard, c.check, c.checkAnswered = now, nil, now
 	case c.prompter != nil && c.prompter.tries > 0 && response.TransactionID == c.prompter.id:
 		c.promptAnswered(now)
 	}

@@ -134,6 +134,7 @@ func (c *Conn) checked(now mono.Time, r route, nominated bool) {
 		r.remove(c.session)
 		return
 	}
+	c.session.checked.Store(true)
 	c.remember(r)
 	if c.standby != nil {
 		c.heard = now

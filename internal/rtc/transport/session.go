@@ -42,12 +42,16 @@ type Session struct {
 	unconnected   *time.Timer  // closes it at the connectLimit
 	refusing      atomic.Bool  // it is an idle standby
 	holding       atomic.Bool  // see HoldHandshake
+	checked       atomic.Bool  // see Checked
 	answeredAt    atomic.Int64 // see AnsweredAt
 	conn          Conn         // belongs to the owner
 }
 
 // ID returns the session's unguessable name.
 func (s *Session) ID() string { return s.id }
+
+// Checked reports whether any check has come from the peer.
+func (s *Session) Checked() bool { return s.checked.Load() }
 
 // Local returns what the answer must say.
 func (s *Session) Local() Local {

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"path"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/sim/virtual"
+)
+
+func TestAViewerThatKeepsBothSessionsLosesTheOldOne(t *testing.T) {
+	for _, ended := range []string{"neither", "old", "new"} {
+		for _, fate := range []string{"stays", "drains"} {
+			t.Run(fmt.Sprint("it ends ", ended, ", and the edge ", fate), func(t *testing.T) {
+				t.Parallel()
+				virtual.Test(t, func(t *testing.T) { replaceASession(t, ended, fate == "drains") })
+			})
+		}
+	}
+}
+
+func replaceASession(t *testing.T, ended string, drains bool) {
+	f := newMigratingFleet(t)
+	viewerToken := f.token(token.Watch, "cup")
+	old := f.connect(viewerToken, dial.Options{})
+	replace := func() *dial.Conn {
+		granted := f.ask(viewerToken, "?ticket="+old.Grant.Ticket+"&replaces="+path.Base(old.Grant.Location), dial.Options{})
+		conn := testkit.Must(granted.Connect(t.Context(), ample))
+		t.Cleanup(conn.Abandon)
+		return conn
+	}
+	expectSeats := func(want int) {
+		t.Helper()
+		seats := 0
+		for _, edge := range f.edges {
+			seats += edge.edge.Stats().Viewers
+		}
+		if seats != want {
+			t.Errorf("the viewer holds %d seats, and not %d", seats, want)
+		}
+	}
+	due, sessions := time.Now().Add(26*time.Second), map[string]*dial.Conn{"old": old, "new": replace()}
+	if time.Sleep(5 * time.Second); drains {
+		<-f.edges[0].Drain()
+	}
+	expectSeats(1)
+	third := replace()
+	expectSeats(2) // a seat is shared only once
+	f.expect(f.do(http.MethodDelete, third.Grant.Location, ""), http.StatusOK, "")
+	if conn := sessions[ended]; conn != nil {
+		f.expect(f.do(http.MethodDelete, conn.Grant.Location, ""), http.StatusOK, "")
+	}
+	time.Sleep(time.Until(due))
+	for name, conn := range sessions {
+		lives := f.do(http.MethodGet, conn.Grant.Location, "").status == http.StatusNoContent
+		if lives != ((name == "old") == (ended == "new")) {
+			t.Errorf("the %s session lives: %v", name, lives)
+		}
+	}
+}
