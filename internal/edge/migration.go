@@ -202,7 +202,7 @@ func (v *viewer) failsViewer(now mono.Time) bool {
 	m, reach := &v.migration, &v.edge.reach
 	// A migrated session begins without a word from its viewer, who may never have heard this edge.
 	neverHeard := m.inherited && v.receiver.conn.Heard() <= m.connectedAt
-	if !neverHeard && (v.liveness.feedbacks < regularFeedback || !v.link.Overdue(now) || v.owesOnlyAudio(now)) {
+	if !neverHeard && !v.owesAnswer(now) {
 		m.reachedAt, m.unreached = now, false
 	}
 	unreachedFor := now.Sub(max(m.reachedAt, m.connectedAt, v.liveness.acknowledged))
@@ -214,6 +214,16 @@ func (v *viewer) failsViewer(now mono.Time) bool {
 	cutOff := unreachedFor > unansweredSilence && (neverHeard || reach.unconfirmedFor(now, unansweredDoubt)) &&
 		(v.client.overlaps || now.Sub(v.receiver.conn.CheckAnswered()) > unansweredSilence)
 	return (!v.fedWithin(now, starvedAfter) || cutOff) && !m.cover.Waking(now)
+}
+
+// owesAnswer reports whether the viewer is late in acknowledging media. A stock client that does not do so as a rule, or not yet, owes answers to checks.
+func (v *viewer) owesAnswer(now mono.Time) bool {
+	l := &v.liveness
+	owesFeedback := v.link.Overdue(now) && !v.owesOnlyAudio(now)
+	if l.feedbacks >= regularFeedback {
+		return owesFeedback
+	}
+	return !v.client.overlaps && (l.feedbacks > 0 && owesFeedback || l.checks.first != 0 && (!l.checks.ignored || v.receiver.conn.AnswersChecks()))
 }
 
 // endMigration tells the viewer's backups that its session is over, unless it may go on at one of them.

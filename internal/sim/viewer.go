@@ -110,9 +110,12 @@ func (v *watcher) begin() {
 	} else if w.frontDoors != nil {
 		given = w.frontDoors
 	}
-	doors := w.doors(given)
+	doors, target := w.doors(given), cmp.Or(v.stream, mainStream).String()
+	if v.twoLines {
+		target = broadcast
+	}
 	config := viewer.Config{
-		Target: must(viewer.ParseTarget(doors[0]+"/whep/"+cmp.Or(v.stream, mainStream).String()+v.query, doors[1:])), Offer: viewer.NewOffer(1, 0),
+		Target: must(viewer.ParseTarget(doors[0]+"/whep/"+target+v.query, doors[1:])), Offer: viewer.NewOffer(1, 0),
 		Identity: identity(), Patient: true, Stock: v.stock, FeedbackInterval: w.layout.feedback, Seed: w.random.Uint64(), Options: dial.Options{Browser: v.browser, CounterMode: v.counterMode},
 	}
 	if w.layout.sound {

@@ -13,3 +13,4 @@ The finds are history-25 and night-9 of f187c207. About 40% of newcomers got nei
 **Cost.** The viewer who tests the edge gets the alert and no video. Only a viewer can show that the edge is reached again.
 
 **Test.** In the schedule `unreached-edge`, 21 of 60 newcomers had neither video nor an alert before.
+It also showed that a viewer who had sent under three reports was never handed over from such an edge. Unanswered ICE checks now count too.
