@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,8 +15,11 @@ import (
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/intake"
+	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/sim/virtual"
 	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/senders"
@@ -331,5 +335,70 @@ func TestARefusedMessageIsKeptNowhere(t *testing.T) {
 		audio.Close()
 		c.sendGame(1, 1)
 		c.wantMessages(c.joinGame(doors[0]))
+	})
+}
+
+// A back end repeats a post whose answer was lost: at another door, after another message, and after a takeover.
+func TestARepeatedPostComesOnce(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, doors, _ := newMessageFleet(t)
+		primary, _ := c.sendGame(0, 2), c.sendGame(1, 1)
+		stop := c.readMessages(doors[0])
+		postAs := func(door int, key, text string) {
+			c.expect(c.do(http.MethodPost, doors[door].self.URL+"/messages/cup/game", text, "Authorization", "Bearer "+c.token(token.Publish, "cup"), "Idempotency-Key", key), 204, "")
+			time.Sleep(200 * time.Millisecond)
+		}
+		postAs(0, "a", "goal")
+		postAs(0, "b", "1:0")
+		postAs(1, "a", "goal")
+		primary.Close()
+		time.Sleep(6 * time.Second)
+		postAs(1, "b", "1:0")
+		postAs(1, "c", "goal")
+		if got := stop(); !slices.Equal(got, []string{"goal", "1:0", "goal"}) {
+			t.Errorf("the viewer got %q", got)
+		}
+	})
+}
+
+// A standby's first keyframe repeats the recent messages, for the viewers who were there before.
+func TestANewcomerAtATakeoverGetsOnlyTheLatestMessage(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, doors, _ := newMessageFleet(t)
+		primary := c.sendGame(0, 2)
+		c.sendGame(1, 1, func(config *senders.Config) { config.Keyframes.Every = time.Minute })
+		for _, text := range []string{"1:0", "2:0", "3:0"} {
+			c.expect(c.postMessage(doors[0], token.Publish, text), 204, "")
+		}
+		primary.Close()
+		c.eventually("the standby is on air", func() bool {
+			return c.nodes[1].origin.MessageState(media.StreamID{Broadcast: "cup", Stream: "game"}).OnAir
+		})
+		time.Sleep(100 * time.Millisecond)
+		c.wantMessages(c.joinGame(doors[0]), "3:0")
+	})
+}
+
+// Such a door gives a message to every origin. Here the one on air gets it last, after the other's copy.
+func TestAPostFromADoorOfThePreviousReleaseComesOnce(t *testing.T) {
+	t.Parallel()
+	type request struct {
+		Stream  media.StreamID
+		Message timed.Message
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c, doors, _ := newMessageFleet(t)
+		c.sendGame(0, 1)
+		stop := c.readMessages(doors[0])
+		for _, origin := range []string{"two", "one"} {
+			post := request{media.StreamID{Broadcast: "cup", Stream: "game"}, timed.Message{Serial: 7, Text: "1:0"}}
+			testkit.Must(rpc.Method[request, bool]("post-message").Call(c.Context(), doors[0].calls, origin, post))
+			time.Sleep(time.Second)
+		}
+		if got := stop(); !slices.Equal(got, []string{"1:0"}) {
+			t.Errorf("the viewer got %q", got)
+		}
 	})
 }

@@ -3,15 +3,11 @@ package origin
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
-
-// endingMemory outlasts the 30 s that stock encoders take to notice that their session has ended.
-const endingMemory = time.Minute
 
 // endings are the sessions that the origin has lately closed, oldest first.
 type endings []ending
@@ -46,7 +42,7 @@ func (o *Origin) remember(now mono.Time, s *sender, cause error) {
 // of returns why a session was closed, or nil.
 func (e endings) of(now mono.Time, session string) *signal.Refusal {
 	for _, last := range e {
-		if last.session == session && now.Sub(last.at) < endingMemory {
+		if last.session == session && now.Sub(last.at) < signal.EndingMemory {
 			return last.cause
 		}
 	}
@@ -58,7 +54,7 @@ func (e endings) of(now mono.Time, session string) *signal.Refusal {
 func (e endings) take(now mono.Time, request signal.PublishRequest) error {
 	for i := range e {
 		last := &e[i]
-		if last.stream == request.Stream && last.rank.SamePlace(request.Rank) && !last.told && last.cause.Reason == signal.TooLarge && now.Sub(last.at) < endingMemory {
+		if last.stream == request.Stream && last.rank.SamePlace(request.Rank) && !last.told && last.cause.Reason == signal.TooLarge && now.Sub(last.at) < signal.EndingMemory {
 			last.told = true
 			return signal.Refuse(signal.TooLarge, "this stream's last session was closed: %s. Publish again once that is changed", last.cause.Detail)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -64,6 +65,9 @@ func (h handler) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 }
 
 func (h handler) Closed() {
+	if h.sender.leaveBy != 0 {
+		h.origin.remember(mono.Now(), h.sender, signal.Refuse(signal.Draining, "the origin is being emptied"))
+	}
 	h.sender.end()
 	h.origin.remove(h.sender)
 }

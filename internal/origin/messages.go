@@ -121,6 +121,7 @@ func (o *Origin) MessageState(stream media.StreamID) timed.State {
 
 // OrderMessage puts a message after all that the stream has had, for the next frame of the sender on air. It returns a copy
 // for the other origins, which ends with that message. Errors are *signal.Refusal, and a refused message is not kept.
+// A repeat of a post that was taken keeps that one's place.
 func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -130,6 +131,14 @@ func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 		return timed.Copy{}, signal.Refuse(signal.Unavailable, "the message took too long to reach the origin")
 	case s == nil:
 		return timed.Copy{}, signal.Refuse(signal.Unavailable, "the sender of %s has just left the air", post.Stream.Stream)
+	}
+	copyOf := func(log timed.Log) timed.Copy {
+		return timed.Copy{Stream: post.Stream, Sending: true, Messages: log.Export(now, min(post.Copied, log.Latest().Serial-1))}
+	}
+	s.messages.merge(now, post.Earlier, true)
+	switch repeated := s.messages.load().UpToRepeatOf(post.Message); {
+	case repeated != nil:
+		return copyOf(repeated), nil
 	case !s.sendsH264.Load():
 		return timed.Copy{}, signal.Refuse(signal.UnsupportedCodec, "messages travel in H.264 video, and %s has none", post.Stream.Stream)
 	case len(s.messages.load().After(s.messagesCarried.Load())) >= timed.MaxWaiting:
@@ -137,10 +146,9 @@ func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 	case !s.messages.posts.Allow():
 		return timed.Copy{}, signal.Refuse(signal.RateLimited, "a stream takes %d messages a second", messagesPerSecond)
 	}
-	s.messages.merge(now, post.Earlier, true)
 	post.Message.Serial = max(post.Message.Serial, s.messages.load().Latest().Serial+1)
 	s.messages.add(timed.Entry{Message: post.Message, At: now})
-	return timed.Copy{Stream: post.Stream, Sending: true, Messages: s.messages.load().Export(now, min(post.Copied, post.Message.Serial-1))}, nil
+	return copyOf(s.messages.load()), nil
 }
 
 // MergeMessages takes another origin's copy, and returns the serial number of the latest message that this one then has.
@@ -164,7 +172,7 @@ func (o *Origin) MessageOvertaken(stream media.StreamID, message timed.Message) 
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	from := o.messages.find(mono.Now(), stream).load().After(message.Serial - 1)
-	return len(from) > 0 && (from[0].Overtaken || from[0].Message != message)
+	return len(from) > 0 && (from[0].Overtaken || from[0].Serial != message.Serial || from[0].Text != message.Text)
 }
 
 // SharedMessages drops the logs that have expired, and returns an empty copy for each stream whose messages other origins should have.

@@ -101,6 +101,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The admin commands fail inside a pod](admin-address-in-brackets.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
 - [A Kubernetes update takes the standby's origin too soon](an-update-outruns-ffmpeg.md)
+- [Five answers differed from the manual](answers-differed-from-the-manual.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
@@ -186,6 +187,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [After 8,192 past streams, new ones never went on air](full-catalog-stopped-new-streams.md)
 - [Good files of revocations were refused on a guess](good-revocations-refused.md)
 - [Good tokens were called damaged](good-tokens-called-damaged.md)
+- [A sender's goodbye was lost if its door had gone](goodbye-lost-with-its-door.md)
 - [The goodbyes of a silent edge's viewers filled a door](goodbyes-fill-a-door.md)
 - [A good token was refused at a move](grace-at-a-move.md)
 - [A GStreamer sender's sound was now and then aligned by a guess](gstreamer-reports-rarely.md)
@@ -341,6 +343,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A frame that had been given up was repaired 2 s late](repair-two-seconds-late.md)
 - [A repeated ICE restart got no credentials](repeated-ice-restart.md)
 - [A replaced session that migrates is never ended](replaced-session-outlives-a-migration.md)
+- [A repeated post reached viewers twice](repeated-post-came-twice.md)
 - [A moved viewer's timestamps went back by hours](reports-without-a-clock.md)
 - [A request about a moving session gets a wrong answer](request-misses-a-moving-session.md)
 - [Two keyframe requests reached the sender together](requests-after-a-stall.md)
@@ -427,6 +430,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [A log that nobody read stopped the node](unread-log.md)
 - [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)
+- [`Watch` returned a dead door's error in place of the refusal](watch-lost-the-reason.md)
 - [A webhook was sent before it was stored](webhook-sent-before-it-was-stored.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [An end had a false reason or time, or came while the audio played](webhook-end-was-false.md)

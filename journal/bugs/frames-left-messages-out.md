@@ -12,6 +12,8 @@ Found by: model testers of the gateway and timed data, and of earlier leads
 
 **Fix.** An origin keeps 128 messages, and answers 429 while 64 wait for a frame. A keyframe repeats every message that some running layer has not carried in an earlier picture (`timed.Writer`). The keyframes of a sender that is not on air repeat those of the last 5 s.
 
-**Cost.** A viewer who joins at such a keyframe gets those messages before the latest. A stream with over 4 s between frames takes fewer than 10 messages a second.
+**Cost.** Another client that joins at such a keyframe gets those messages before the latest, unless it does as ours do. A stream with over 4 s between frames takes fewer than 10 messages a second.
 
-**Tests.** `TestASlowStreamCarriesEveryMessageThatItConfirms` in `internal/node`, and `TestAChangeOfLayersLosesNoMessage` in `media/timed`.
+Our clients show a newcomer only the last message of its first frame.
+
+**Tests.** `TestANewcomerAtATakeoverGetsOnlyTheLatestMessage` in `internal/node`. `TestASlowStreamCarriesEveryMessageThatItConfirms` in `internal/node`, and `TestAChangeOfLayersLosesNoMessage` in `media/timed`.

@@ -8,9 +8,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | Id | What happens |
 |---|---|
 | access-9 | Viewers who wait for one broadcast use up the join credits, and empty edges refuse newcomers to a live one |
-| access-11 | `spillway publish` can exit before any goodbye has left, if its session's door is gone |
-| access-17 | `Watch` without `Wait` returns a dead door's connection error in place of the refusal |
-| access-15 | Five answers differ from docs/http.md |
 | cascade-12 | A killed node that had another list of voters goes on blocking keyframe requests |
 | crowd-9 | With 20 streams, a rolling restart of two relays freezes viewers for 3 to 5 s |
 | crowd-1 | When its newest viewers cost more than the others, an overloaded edge also ends its oldest sessions, and then gives their room to the newest |

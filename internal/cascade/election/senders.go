@@ -296,7 +296,7 @@ func (o *Senders) Claims(now mono.Time) (list []wire.Claim) {
 // Awaited lists the streams that a sender here is waiting to continue. Such a stream stays live through a takeover.
 func (o *Senders) Awaited(now mono.Time) (list []wire.Listing) {
 	for _, s := range o.all {
-		if s.waiting() && now.Sub(s.contest.CarriedAt) < feed.LongestGroup {
+		if s.waiting() && now.Sub(s.contest.CarriedAt) < feed.LongestGroup+s.candidate.Trail() {
 			alone := s.arrivals.audioOnly()
 			list = append(list, wire.Listing{Stream: s.record.Stream, Awaited: true, Tracks: wire.Tracks{HasAudio: s.contest.HasAudio, NoVideo: alone, AudioOnly: alone}})
 		}

@@ -51,6 +51,7 @@ type Conn struct {
 	call      Call
 	loop      *Loop
 	peer      *Peer
+	wire      *closingWire
 	patience  time.Duration // how long the server may leave checks unanswered; the loop owns it
 	feedback  chan Feedback
 	connected chan struct{}
@@ -98,7 +99,8 @@ func (g *Granted) Connect(ctx context.Context, silence time.Duration) (*Conn, er
 	}
 	c.loop.Do(func(now mono.Time) {
 		events := connEvents{c}
-		c.peer = NewPeer(now, g.local, grant.Answer, call.Options, wire(c.loop, events), events)
+		c.wire = &closingWire{Wire: wire(c.loop, events), emptied: make(chan struct{})}
+		c.peer = NewPeer(now, g.local, grant.Answer, call.Options, c.wire, events)
 	})
 	select {
 	case <-c.connected:
@@ -147,19 +149,44 @@ func (c *Conn) Err() error { return context.Cause(c.ctx) }
 func (c *Conn) Close() {
 	c.end(net.ErrClosed)
 	c.loop.Do(func(mono.Time) { c.peer.Close() })
-	c.call.Signaller.Leave(c.Grant.Location)
+	late := time.After(time.Second)
+	c.call.Signaller.Leave(c.Grant.Location, c.Grant.Doors...)
+	select { // the process may be about to exit, and no door may have answered
+	case <-c.wire.emptied:
+	case <-late:
+	}
 }
 
 // Fail is Close for a sender whose source has failed. It sends no DTLS goodbye, which cannot say that.
 func (c *Conn) Fail() {
 	c.Abandon()
-	c.call.Signaller.Leave(c.Grant.Location + "?failed")
+	c.call.Signaller.Leave(c.Grant.Location+"?failed", c.Grant.Doors...)
 }
 
 // Abandon ends the session without a word to the server, as a crash would.
 func (c *Conn) Abandon() {
 	c.end(net.ErrClosed)
 	c.loop.Do(func(mono.Time) { c.peer.Abandon() })
+}
+
+// closingWire tells when its wire has been closed, and what was waiting has left.
+type closingWire struct {
+	Wire
+	closed  bool
+	emptied chan struct{}
+}
+
+func (w *closingWire) Close() {
+	if w.Wire.Close(); w.closed {
+		return
+	}
+	w.closed = true
+	go func() {
+		defer close(w.emptied)
+		if sockets, queues := w.Wire.(loopWire); queues {
+			sockets.writers.Wait()
+		}
+	}()
 }
 
 // connEvents keeps the Peer's callbacks out of Conn's method set.

@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
-	"slices"
-	"strings"
 
 	"spillway.example/spillway/internal/control/signal"
 )
@@ -51,15 +49,4 @@ func (s Signaller) senderStatus(ctx context.Context, url string) *signal.SenderS
 		return nil
 	}
 	return &status
-}
-
-// sessionURLs returns a session's location, and the same at other doors, up to so many in all.
-func (d Doors) sessionURLs(location string, most int) []string {
-	urls, path := []string{location}, strings.LastIndex(location, "/session/")
-	for _, door := range d.All {
-		if path >= 0 && len(urls) < most && !slices.Contains(urls, door+location[path:]) {
-			urls = append(urls, door+location[path:])
-		}
-	}
-	return urls
 }

@@ -133,11 +133,12 @@ func (s Signaller) Post(ctx context.Context, endpoint, offer string) (*Grant, er
 
 // Leave ends a session. It waits a second at most and reports no failure, since
 // a server that misses the request times the session out.
-func (s Signaller) Leave(location string) {
+func (s Signaller) Leave(location string, otherDoors ...string) {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	if location != "" {
-		_, _ = s.do(ctx, http.MethodDelete, location, "", "")
+		usable := Doors{configured: []string{location}}.Usable(otherDoors)
+		_ = s.doAtAnyDoor(ctx, http.MethodDelete, location, Doors{All: usable}, "", "", http.StatusNotFound)
 	}
 }
 

@@ -34,7 +34,8 @@ type Sockets struct {
 	cancel  context.CancelFunc
 	udp     *udpWriter
 	tcp     map[netip.AddrPort]chan []byte
-	trains  bool // see SegmentedWire
+	trains  bool           // see SegmentedWire
+	writers sync.WaitGroup // after Close, those that still have something to send
 }
 
 // NewSockets returns sockets that hand what they read to deliver, on goroutines
@@ -59,10 +60,10 @@ func (s *Sockets) Send(to transport.Candidate, datagram []byte) {
 
 // Close closes every socket, once what is waiting has left. Deliveries already under way may still finish.
 func (s *Sockets) Close() {
-	s.cancel()
-	if s.udp != nil {
-		go s.udp.close()
+	if s.udp != nil && s.ctx.Err() == nil {
+		s.writers.Go(s.udp.close)
 	}
+	s.cancel()
 }
 
 func (s *Sockets) listen() bool {
@@ -156,7 +157,7 @@ func (s *Sockets) sendTCP(to transport.Candidate, datagram []byte) {
 	if !ok {
 		queue = make(chan []byte, tcpQueue)
 		s.tcp[to.Addr] = queue
-		go s.writeTCP(to, queue)
+		s.writers.Go(func() { s.writeTCP(to, queue) })
 	}
 	select {
 	case queue <- transport.AppendFramed(nil, datagram):

@@ -208,7 +208,7 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 		v.end(now, errNoCodec)
 		return
 	}
-	v.lastWord = lastWord{}
+	v.lastWord, v.lastRefusal = lastWord{}, nil
 	v.wait.granted = v.wait.granted || now.Sub(v.wait.since) < explainAfter/2
 	if v.doors, v.policy.Shared = v.doors.Learn(grant.Doors), ""; len(grant.Doors) > 0 && len(v.doors.All) > 1 && v.doors.All[0] == asked.Door {
 		v.policy.Shared = asked.Door

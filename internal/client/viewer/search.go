@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strings"
@@ -94,11 +95,11 @@ func (v *Viewer) refused(now mono.Time, offer retry.Offer, err error) {
 	}
 	if v.policy.Wants(offer) {
 		if answered {
-			v.wait = wait{} // the next offer begins another
+			v.wait, v.lastRefusal = wait{}, err // the next offer begins another wait
 		}
 		first := v.scout(now, offer, refusal.LostDoors)
 		if until := v.inLineUntil(offer); exhausted && refusal.Reason != string(signal.NotLive) && !v.config.Patient && now < until {
-			exhausted, v.lastWord = false, lastWord{err, until}
+			exhausted, v.lastWord = false, lastWord{cmp.Or(v.lastRefusal, err), until}
 		}
 		v.setback(now, err, exhausted && !first)
 	}

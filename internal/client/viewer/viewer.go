@@ -4,6 +4,7 @@
 package viewer
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -82,15 +83,17 @@ type Viewer struct {
 	successor *session // the session that is taking over from current, which is draining or silent
 	wait      wait
 	lastWord  lastWord
-	barred    error // why there will be no successor to current
-	doors     dial.Doors
-	latest    *session // whose ticket the next offer shows, even once it is closed
-	earlier   *session // whose ticket was shown for the latest, and so does not steer away from that one's edge
-	hasPlayed bool
-	cursors   []cursor // one per line: the streams' video, then their audio
-	played    []played // what the frame at each of those was
-	received  []cursor // one per stream: its newest whole video frame in any session, played or not
-	listening []cursor // one per stream: how far its sound has gone past its last picture
+	// lastRefusal is the latest since a session was granted. It says more than a later door that does not answer.
+	lastRefusal error
+	barred      error // why there will be no successor to current
+	doors       dial.Doors
+	latest      *session // whose ticket the next offer shows, even once it is closed
+	earlier     *session // whose ticket was shown for the latest, and so does not steer away from that one's edge
+	hasPlayed   bool
+	cursors     []cursor // one per line: the streams' video, then their audio
+	played      []played // what the frame at each of those was
+	received    []cursor // one per stream: its newest whole video frame in any session, played or not
+	listening   []cursor // one per stream: how far its sound has gone past its last picture
 
 	unanswered []mono.Time // when each offer under way was sent, in order
 
@@ -223,8 +226,10 @@ func (v *Viewer) setback(now mono.Time, err error, exhausted bool) {
 	case lasting && v.current != nil && refusal.Reason != string(signal.Revoked):
 		v.policy.End()
 		v.barred = err
-	case lasting || exhausted && !v.config.Patient:
+	case lasting:
 		v.end(now, err)
+	case exhausted && !v.config.Patient:
+		v.end(now, cmp.Or(v.lastRefusal, err))
 	}
 }
 

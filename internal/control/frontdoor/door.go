@@ -178,7 +178,7 @@ func allowAnyOrigin(header http.Header) {
 func answerPreflight(header http.Header, allow string, methods resource) {
 	header.Set("Allow", allow)
 	header.Set("Access-Control-Allow-Methods", allow)
-	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
+	header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, Idempotency-Key")
 	header.Set("Access-Control-Max-Age", "7200") // the most that Chromium honours
 	if methods[http.MethodPost] != nil {
 		header.Set("Accept-Post", sdpType)

@@ -27,6 +27,9 @@ type holding struct {
 	// narrower is the holder of a renewed token that does not cover the session, or zero. The session is about to end.
 	narrower signal.Holder
 	renewed  renewalOrder // of the latest renewal
+	// revoked is the refusal for which the session was ended, or nil.
+	revoked   *signal.Refusal
+	revokedAt time.Time
 
 	// A viewer's next ticket needs these.
 	client string // as token.ClientID gives it
@@ -34,6 +37,11 @@ type holding struct {
 }
 
 func (h holding) narrowed() bool { return h.narrower != signal.Holder{} }
+
+// owesReason reports whether the session is a sender's that has lately been revoked.
+func (h holding) owesReason() bool {
+	return h.needs.Action == token.Publish && h.revoked != nil && time.Since(h.revokedAt) < signal.EndingMemory
+}
 
 func viewerHolding(request signal.WatchRequest) holding {
 	held := holding{needs: token.Scope{Action: token.Watch, Broadcast: request.Broadcast}, holder: request.Holder}
@@ -56,9 +64,9 @@ func (h *Holders) add(session string, held holding) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if len(h.holdings) >= h.pruneAt {
-		maps.DeleteFunc(h.holdings, func(id string, _ holding) bool {
+		maps.DeleteFunc(h.holdings, func(id string, old holding) bool {
 			_, lives := h.session(id)
-			return !lives
+			return !lives && !old.owesReason()
 		})
 		h.pruneAt = 2*len(h.holdings) + 1
 	}
@@ -74,6 +82,7 @@ func (h *Holders) renew(id, shown string, order renewalOrder) error {
 	}
 	err := h.rebind(id, shown, order)
 	if err != nil && signal.AsRefusal(err).Reason == signal.Revoked {
+		h.noteRevoked(id, err)
 		session.Close()
 	}
 	return err
@@ -109,6 +118,14 @@ func (h *Holders) rebind(id, shown string, order renewalOrder) error {
 	return nil
 }
 
+func (h *Holders) noteRevoked(id string, refusal error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	held := h.holdings[id]
+	held.revoked, held.revokedAt = signal.AsRefusal(refusal), time.Now()
+	h.holdings[id] = held
+}
+
 func (h *Holders) of(id string) holding {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -139,7 +156,9 @@ func (h *Holders) Enforce() map[string]int {
 	ended := map[string]int{}
 	for id, held := range holdings {
 		for _, holder := range []signal.Holder{held.holder, cmp.Or(held.narrower, held.holder)} {
-			if session, lives := h.session(id); lives && h.tokens.CheckHolder(holder) != nil {
+			refusal := h.tokens.CheckHolder(holder)
+			if session, lives := h.session(id); lives && refusal != nil {
+				h.noteRevoked(id, refusal)
 				session.Close()
 				ended[holder.String()]++
 				break

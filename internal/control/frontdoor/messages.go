@@ -3,6 +3,8 @@ package frontdoor
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"net/http"
 	"slices"
 	"strings"
@@ -49,6 +51,7 @@ func serveMessages(calls *rpc.Endpoint, origin MessageKeeper) {
 	})
 	orderMessageCall.Handle(calls, func(_ context.Context, post timed.Post) (timed.Copy, error) { return origin.OrderMessage(post) })
 	postMessageCall.Handle(calls, func(_ context.Context, r messageRequest) (onAir bool, _ error) {
+		r.Message.Key = cmp.Or(r.Message.Key, r.Message.Serial) // another origin's copy of it may come first
 		switch {
 		case r.Copy != nil:
 			if origin.MergeMessages(*r.Copy); origin.MessageOvertaken(r.Stream, r.Message) {
@@ -84,7 +87,7 @@ func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	}
 	post := posting{door: d, stream: stream, origins: d.presentOrigins(), deadline: came.Add(postLife)}
 	post.survey(r.Context())
-	taken, err := post.order(r.Context(), timed.Message{Serial: uint64(came.UnixMicro()), Text: strings.TrimPrefix(text, "\ufeff")})
+	taken, err := post.order(r.Context(), timed.Message{Serial: uint64(came.UnixMicro()), Text: strings.TrimPrefix(text, "\ufeff"), Key: postKey(r)})
 	if err != nil {
 		return err
 	}
@@ -93,6 +96,16 @@ func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	}
 	w.WriteHeader(http.StatusNoContent)
 	return nil
+}
+
+// postKey returns a digest of the name that a back end or a balancer has given a post, or zero if it has none.
+func postKey(r *http.Request) uint64 {
+	name := r.Header.Get("Idempotency-Key")
+	if name == "" {
+		return 0
+	}
+	digest := sha256.Sum256([]byte(name))
+	return binary.BigEndian.Uint64(digest[:]) | 1
 }
 
 // posting is one message on its way to the origins.

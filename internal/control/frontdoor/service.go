@@ -206,6 +206,9 @@ func (d SessionService) find(_ context.Context, id string) (struct{}, error) {
 }
 
 func (d SessionService) status(_ context.Context, id string) (signal.SenderStatus, error) {
+	if held := d.Holders.of(id); held.owesReason() {
+		return signal.SenderStatus{State: signal.Ended, Reason: held.revoked.Reason, Detail: held.revoked.Detail}, nil
+	}
 	if d.Origin != nil {
 		if status, ok := d.Origin.Status(id); ok {
 			return status, nil

@@ -56,6 +56,9 @@ const (
 	Stalled SenderState = "stalled"
 )
 
+// EndingMemory is how long a sender's status says why its session was closed. It outlasts the 30 s that stock encoders take to notice.
+const EndingMemory = time.Minute
+
 // SenderStatus is what a sender can learn of its own session.
 type SenderStatus struct {
 	State    SenderState `json:"state"`

@@ -57,6 +57,16 @@ func (l Log) After(serial uint64) Log {
 	return l[at:]
 }
 
+// UpToRepeatOf returns the log as far as an earlier post of the message, or nil if viewers get none.
+func (l Log) UpToRepeatOf(message Message) Log {
+	for i, entry := range l {
+		if message.Key != 0 && entry.Key == message.Key && entry.Text == message.Text && !entry.Overtaken {
+			return l[:i+1]
+		}
+	}
+	return nil
+}
+
 // Owed returns what viewers may lack if another sender takes over now: the newest messages, and the latest in any case.
 func (l Log) Owed(now mono.Time) Log {
 	for len(l) > 1 && now.Sub(l[0].At) > takeoverSpan {

@@ -27,6 +27,7 @@ const (
 type Message struct {
 	Serial uint64
 	Text   string
+	Key    uint64 `codec:",omitempty"` // the same for repeats of one post, or zero. Frames do not carry it
 }
 
 func (m Message) unit() []byte {
@@ -48,5 +49,5 @@ func Parse(seiType int, payload []byte) (Message, bool) {
 		return Message{}, false
 	}
 	serial, err := strconv.ParseUint(string(rest[:serialDigits]), 16, 64)
-	return Message{serial, string(rest[serialDigits:])}, err == nil
+	return Message{Serial: serial, Text: string(rest[serialDigits:])}, err == nil
 }

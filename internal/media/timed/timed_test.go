@@ -34,7 +34,7 @@ func writeAt(w *Writer, layer media.TrackID, at media.Position, key bool, recent
 }
 
 func TestEachLayerCarriesEachMessageOnceAndTheLatestInItsKeyframes(t *testing.T) {
-	a, b, c, d := Message{1, "a"}, Message{2, "b"}, Message{3, "c"}, Message{4, ""}
+	a, b, c, d := Message{Serial: 1, Text: "a"}, Message{Serial: 2, Text: "b"}, Message{Serial: 3, Text: "c"}, Message{Serial: 4, Text: ""}
 	w := NewWriter(b)
 	for i, step := range []struct{ got, want []Message }{
 		{write(&w, 0, true, a, b), []Message{b}},
@@ -56,7 +56,7 @@ func TestAChangeOfLayersLosesNoMessage(t *testing.T) {
 		var w Writer
 		var posted, before, after []Message
 		for tick := range pictures {
-			posted = append(posted, Message{uint64(tick + 1), "m"})
+			posted = append(posted, Message{Serial: uint64(tick + 1), Text: "m"})
 			if at := tick - max(-lag, 0); at >= 0 {
 				if found := writeAt(&w, 0, media.Position(at), at%change == 0, posted...); at < change {
 					before = append(before, found...)
@@ -82,7 +82,7 @@ func TestAChangeOfLayersLosesNoMessage(t *testing.T) {
 
 func TestTextOfEveryLengthFitsOnePayload(t *testing.T) {
 	for length := range MaxTextBytes + 1 {
-		message := Message{1 << 52, strings.Repeat("\x01", length)}
+		message := Message{Serial: 1 << 52, Text: strings.Repeat("\x01", length)}
 		if unit := message.unit(); len(unit) > media.MaxPayload || !IsUnit(unit) || !slices.Equal(write(new(Writer), 0, false, message), []Message{message}) {
 			t.Fatalf("a text of %d bytes makes % x", length, unit)
 		}
@@ -100,7 +100,7 @@ func TestASendersOwnSEIIsReadWithoutItsEscapes(t *testing.T) {
 }
 
 func FuzzSEI(f *testing.F) {
-	f.Add(slices.Concat([]byte{0, 0, 1}, Message{7, "1:0"}.unit(), []byte{0, 0, 1}, slice))
+	f.Add(slices.Concat([]byte{0, 0, 1}, Message{Serial: 7, Text: "1:0"}.unit(), []byte{0, 0, 1}, slice))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		for kind, payload := range h264.SEI(frame) {
 			if message, _ := Parse(kind, payload); len(payload) > len(frame) || len(message.Text) > len(payload) {

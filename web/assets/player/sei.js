@@ -1,7 +1,7 @@
 // The worker is made from the source of the first two functions, since a page cannot load one from another origin. So they use nothing else.
 
 /** @typedef {{type: number, payload: Uint8Array}} SEI */
-/** One frame's messages, with its RTP timestamp. @typedef {{timestamp: number, messages: SEI[]}} FrameSEI */
+/** One frame's messages, with its RTP timestamp, and whether it was its receiver's first. @typedef {{timestamp: number, messages: SEI[], first: boolean}} FrameSEI */
 
 /**
  * Returns the SEI messages of an H.264 access unit, and none of any other frame.
@@ -36,10 +36,12 @@ export function readSEI(frame) {
  */
 function work(read) {
   addEventListener('rtctransform', (/** @type {any} */ { transformer: { readable, writable, options } }) => {
+    let first = true;
     readable.pipeThrough(new TransformStream({
       transform(frame, output) {
         const messages = read(new Uint8Array(frame.data));
-        if (messages.length > 0) options.port.postMessage({ timestamp: frame.getMetadata().rtpTimestamp ?? frame.timestamp, messages });
+        if (messages.length > 0) options.port.postMessage({ timestamp: frame.getMetadata().rtpTimestamp ?? frame.timestamp, messages, first });
+        first = false;
         output.enqueue(frame);
       },
     })).pipeTo(writable).catch(() => {}); // as when the peer is closed

@@ -26,7 +26,9 @@ export class TimedData {
   }
 
   /** @param {FrameSEI} frame one that has just been shown */
-  show({ timestamp, messages }) {
+  show({ timestamp, messages, first }) {
+    // A keyframe may repeat more than the latest, for those who were watching before it.
+    if (first && this.#serial === 0) this.#serial = Math.max(1, ...messages.map((sei) => readMessage(sei)?.serial || 0)) - 1;
     for (const sei of messages) {
       this.captions.add(sei);
       const ours = readMessage(sei);
