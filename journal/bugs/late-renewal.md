@@ -12,6 +12,6 @@ Found by: a model tester (access)
 
 **Fix.** The session's node orders them by the client's `serial`, which migrates with the session, or else by when they reached their doors. A door refuses one that has waited 2 s. The pages number their renewals.
 
-**Cost.** One more field in a backup's state. Without a `serial`, two renewals within 2 s may still change places if a call between nodes is held up, or the session migrates between them.
+**Cost.** One more field in a backup's state. What remained is in [late-change-undoes-a-newer-one.md](late-change-undoes-a-newer-one.md).
 
 **Test.** `TestARenewalKeepsItsOrderAndGivesATicketAtEveryEdgeOfASession` in `node`, and `TestRenewalsWithoutNumbersCountInTheOrderInWhichTheyReachedTheirDoors` in `control/frontdoor`.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 )
@@ -26,10 +27,11 @@ type holding struct {
 	holder signal.Holder
 	// narrower is the holder of a renewed token that does not cover the session, or zero. The session is about to end.
 	narrower signal.Holder
-	renewed  renewalOrder // of the latest renewal
 	// revoked is the refusal for which the session was ended, or nil.
 	revoked   *signal.Refusal
 	revokedAt time.Time
+	endsAt   mono.Time // if it has one
+	renewal  uint32    // the highest number that the client has given one
 
 	// A viewer's next ticket needs these.
 	client string // as token.ClientID gives it
@@ -75,12 +77,12 @@ func (h *Holders) add(session string, held holding) error {
 }
 
 // renew puts a session on another token. A revoked one ends the session, and any other that is refused changes nothing.
-func (h *Holders) renew(id, shown string, order renewalOrder) error {
+func (h *Holders) renew(id, shown string, serial uint32) error {
 	session, lives := h.session(id)
 	if !lives {
 		return errNoSession
 	}
-	err := h.rebind(id, shown, order)
+	err := h.rebind(id, shown, serial)
 	if err != nil && signal.AsRefusal(err).Reason == signal.Revoked {
 		h.noteRevoked(id, err)
 		session.Close()
@@ -89,7 +91,7 @@ func (h *Holders) renew(id, shown string, order renewalOrder) error {
 }
 
 // rebind checks the token under the lock, so that a revocation cannot fall between the check and the entry.
-func (h *Holders) rebind(id, shown string, order renewalOrder) error {
+func (h *Holders) rebind(id, shown string, serial uint32) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	held, ok := h.holdings[id]
@@ -98,9 +100,9 @@ func (h *Holders) rebind(id, shown string, order renewalOrder) error {
 	}
 	scope, holder, err := h.tokens.Read(shown, held.needs, time.Now())
 	repeats := err == nil && holder == cmp.Or(held.narrower, held.holder)
-	switch late := order.follows(held.renewed); {
-	case late != nil && !repeats:
-		return late
+	switch {
+	case serial != 0 && serial <= held.renewal && !repeats:
+		return signal.Refuse(signal.BadRequest, "nothing was changed, because the session has had a renewal with the serial %d", held.renewal)
 	case err != nil:
 		return err
 	case scope.Allows(held.needs.Stream) == nil:
@@ -109,11 +111,12 @@ func (h *Holders) rebind(id, shown string, order renewalOrder) error {
 		return scope.Allows(held.needs.Stream)
 	default:
 		if !held.narrowed() {
+			held.endsAt = mono.Now().Add(signal.LongestOverlap)
 			time.AfterFunc(signal.LongestOverlap, func() { h.endIfNarrowed(id) })
 		}
 		held.narrower = holder
 	}
-	held.renewed = renewalOrder{max(order.serial, held.renewed.serial), max(order.came, held.renewed.came)}
+	held.renewal = max(serial, held.renewal)
 	h.holdings[id] = held
 	return nil
 }
@@ -134,7 +137,8 @@ func (h *Holders) of(id string) holding {
 
 // endIfNarrowed ends a session whose viewer has had time to replace it by one that its token covers.
 func (h *Holders) endIfNarrowed(id string) {
-	if session, lives := h.session(id); lives && h.of(id).narrowed() {
+	held := h.of(id)
+	if session, lives := h.session(id); lives && held.narrowed() && mono.Now() >= held.endsAt {
 		session.Close()
 	}
 }
@@ -142,7 +146,7 @@ func (h *Holders) endIfNarrowed(id string) {
 // Adopt registers a session that has migrated from another edge, and ends it if its holder is revoked.
 func (h *Holders) Adopt(id string, request signal.WatchRequest, inherited signal.Inheritance) {
 	held := viewerHolding(request)
-	held.client, held.renewed.serial = token.ClientID(inherited.Fingerprint), inherited.Renewal
+	held.client, held.renewal = token.ClientID(inherited.Fingerprint), inherited.Renewal
 	if session, lives := h.session(id); lives && h.add(id, held) != nil {
 		session.Close()
 	}

@@ -7,17 +7,13 @@ import (
 	"strings"
 	"time"
 
-	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/control/intake"
-	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 )
 
 type renewRequest struct {
 	Session string
 	Token   string
-	Serial  uint32        // the client's number for it, or zero
-	Waited  time.Duration // at the front door, before it was read
+	Serial  uint32 // the client's number for it, or zero
 }
 
 type renewReply struct {
@@ -25,30 +21,10 @@ type renewReply struct {
 	Ticket *token.Ticket `codec:",omitempty"`
 }
 
-// renewalOrder places a renewal among those of its session, which different doors may bring in any order.
-type renewalOrder struct {
-	serial uint32
-	came   mono.Time // when it reached its front door
-}
-
-// follows returns a *signal.Refusal unless the renewal is later than another. The client's numbers decide, if it gives them.
-func (o renewalOrder) follows(last renewalOrder) error {
-	switch {
-	case o.serial != 0 && o.serial <= last.serial:
-		return signal.Refuse(signal.BadRequest, "nothing was changed, because the session has had a renewal with the serial %d", last.serial)
-	case o.serial == 0 && last.came != 0 && o.came < last.came:
-		return signal.Refuse(signal.Unavailable, "nothing was changed, because a later renewal has overtaken this one")
-	}
-	return nil
-}
-
 // renewToken puts the session on the request's token. The node that holds the session checks it, since only that knows what it must allow.
 // A viewer gets a new ticket, because its last one falls with the old token.
 func (d *Door) renewToken(w http.ResponseWriter, r *http.Request, serial uint32) error {
-	if intake.Stale(r) {
-		return signal.Refuse(signal.Busy, "the request has waited too long at this front door")
-	}
-	reply, err := callHolder(d, r, renewCall, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r), Serial: serial, Waited: intake.Waited(r)})
+	reply, err := callToChange(d, r, renewCall, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r), Serial: serial})
 	if err != nil {
 		return err
 	}
@@ -68,7 +44,7 @@ func (d *Door) renewToken(w http.ResponseWriter, r *http.Request, serial uint32)
 // renew changes the session's holding, and then tells the edge or the origin. If another renewal comes between the two, it tells them again.
 func (d SessionService) renew(ctx context.Context, request renewRequest) (reply renewReply, err error) {
 	id := request.Session
-	if err = d.Holders.renew(id, request.Token, renewalOrder{request.Serial, mono.Now().Add(-request.Waited)}); err != nil {
+	if err = d.Holders.renew(id, request.Token, request.Serial); err != nil {
 		return reply, err
 	}
 	for told, held := (holding{}), d.Holders.of(id); err == nil && held != told; told, held = held, d.Holders.of(id) {
@@ -76,7 +52,7 @@ func (d SessionService) renew(ctx context.Context, request renewRequest) (reply 
 		case token.Publish:
 			d.Origin.Renew(id, held.holder)
 		case token.Watch:
-			reply.Ticket, err = d.ticket(held), d.Edge.Renew(ctx, id, held.holder, held.renewed.serial, held.narrowed())
+			reply.Ticket, err = d.ticket(held), d.Edge.Renew(ctx, id, held.holder, held.renewal, held.narrowed())
 		default: // it has ended
 		}
 	}

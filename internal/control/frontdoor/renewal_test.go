@@ -2,6 +2,7 @@ package frontdoor
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -15,11 +16,32 @@ func TestRenewalsWithoutNumbersCountInTheOrderInWhichTheyReachedTheirDoors(t *te
 	ring, scope := testkit.Must(secret.Parse(secret.Generate())), token.Scope{Action: token.Watch, Broadcast: "cup"}
 	holders := NewHolders(token.Verifier{Ring: ring}, func(string) (Session, bool) { return nil, true })
 	testkit.Must(0, holders.add("session", holding{needs: scope, holder: signal.Holder{Name: "ann"}}))
+	order, now := &changeOrder{sessions: map[string]*lastChanges{}}, mono.Now()
 	renew := func(holder string, came mono.Time) error {
-		return holders.renew("session", testkit.Must(token.SignFor(ring, holder, scope, time.Now().Add(time.Hour))), renewalOrder{came: came})
+		return order.make("session", now+came, renewRequest{}.touches(), func() (bool, error) {
+			return true, holders.renew("session", testkit.Must(token.SignFor(ring, holder, scope, time.Now().Add(time.Hour))), 0)
+		})
 	}
 	testkit.Must(0, renew("cy", 2))
 	if err := renew("bob", 1); err == nil || holders.of("session").holder.Name != "cy" {
 		t.Errorf("the earlier renewal gave %v, and the session is %s's", err, holders.of("session").holder)
 	}
+}
+
+func TestASecondNarrowerTokenGetsTheWholeOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var closedAt time.Time
+		ring, scope := testkit.Must(secret.Parse(secret.Generate())), token.Scope{Action: token.Watch, Broadcast: "cup"}
+		holders := NewHolders(token.Verifier{Ring: ring}, func(string) (Session, bool) { return closable{close: func() { closedAt = time.Now() }}, true })
+		testkit.Must(0, holders.add("session", holding{needs: scope, holder: signal.Holder{Name: "ann"}}))
+		for _, scope.Stream = range []string{"game", "", "game"} {
+			time.Sleep(signal.LongestOverlap / 3)
+			testkit.Must(0, holders.renew("session", testkit.Must(token.SignFor(ring, "ann", scope, time.Now().Add(time.Hour))), 0))
+		}
+		narrowedAt := time.Now()
+		time.Sleep(2 * signal.LongestOverlap)
+		if synctest.Wait(); closedAt.Sub(narrowedAt) != signal.LongestOverlap {
+			t.Errorf("the session ended %v after its last renewal", closedAt.Sub(narrowedAt))
+		}
+	})
 }

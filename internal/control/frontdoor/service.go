@@ -128,9 +128,7 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 	findCall.Handle(calls, afterMigration(d.Edge, itself, d.find))
 	statusCall.Handle(calls, d.status)
 	endCall.Handle(calls, afterMigration(d.Edge, itself, d.end))
-	layersCall.Handle(calls, afterMigration(d.Edge, func(r layersRequest) string { return r.Session }, d.setLayers))
-	renewCall.Handle(calls, afterMigration(d.Edge, func(r renewRequest) string { return r.Session }, d.renew))
-	iceCall.Handle(calls, afterMigration(d.Edge, func(r iceRequest) string { return r.Session }, d.patchICE))
+	d.serveChanges(calls)
 }
 
 func (d SessionService) poll(_ context.Context, role fleet.Role) (signal.Load, error) {

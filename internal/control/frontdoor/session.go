@@ -107,7 +107,7 @@ func (d *Door) patchICE(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	reply, err := callHolder(d, r, iceCall, iceRequest{
+	reply, err := callToChange(d, r, iceCall, iceRequest{
 		Session: r.PathValue("session"), IfMatch: strings.Join(r.Header.Values("If-Match"), ","), Fragment: fragment,
 	})
 	if err != nil {
@@ -143,7 +143,7 @@ func (d *Door) patchJSON(w http.ResponseWriter, r *http.Request) error {
 	for i, layer := range change.Layer {
 		change.Layer[i] = min(layer, topLayer)
 	}
-	if _, err := callHolder(d, r, layersCall, layersRequest{r.PathValue("session"), change.Choice}); err != nil {
+	if _, err := callToChange(d, r, layersCall, layersRequest{r.PathValue("session"), change.Choice}); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

@@ -20,9 +20,16 @@ const (
 // chargingListener opens an account for each connection.
 type chargingListener struct {
 	net.Listener
-	memory    *ledger
-	exchanged func(bytes int)
-	ended     func()
+	memory      *ledger
+	exchanged   func(bytes int)
+	ended       func()
+	standstills *standstills
+	stop        func() // the watch for those
+}
+
+func (l chargingListener) Close() error {
+	l.stop()
+	return l.Listener.Close()
 }
 
 func (l chargingListener) Accept() (net.Conn, error) {
@@ -30,7 +37,7 @@ func (l chargingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: accepted, account: l.memory.open(func() { go accepted.Close() }), exchanged: l.exchanged, ended: l.ended}
+	c := &conn{Conn: accepted, account: l.memory.open(func() { go accepted.Close() }), exchanged: l.exchanged, ended: l.ended, standstills: l.standstills}
 	c.exchanged(openingSize)
 	c.account.charge(connectionSize)
 	return c, nil
@@ -39,13 +46,14 @@ func (l chargingListener) Accept() (net.Conn, error) {
 // conn is charged for what it reads while no request is being served: a TLS handshake, or a request's head.
 type conn struct {
 	net.Conn
-	account   *account
-	exchanged func(bytes int)
-	ended     func()
-	serving   atomic.Int32 // requests
-	served    atomic.Int64 // requests so far, those included
-	wrote     atomic.Bool
-	closed    atomic.Bool
+	account     *account
+	exchanged   func(bytes int)
+	ended       func()
+	standstills *standstills
+	serving     atomic.Int32 // requests
+	served      atomic.Int64 // requests so far, those included
+	wrote       atomic.Bool
+	closed      atomic.Bool
 	footprint
 }
 

@@ -62,7 +62,12 @@ func Guard(server *http.Server, listener net.Listener, pace Pace) net.Listener {
 	if pace.Closed == nil {
 		pace.Closed = func() {}
 	}
-	return chargingListener{listener, newLedger(connectionMemory), pace.Exchanged, pace.Closed}
+	open, stop := context.WithCancel(context.Background())
+	watch := new(standstills)
+	if pace.Secure {
+		go watch.watch(open.Done())
+	}
+	return chargingListener{listener, newLedger(connectionMemory), pace.Exchanged, pace.Closed, watch, stop}
 }
 
 // connKey finds a request's *conn in its context.

@@ -148,6 +148,7 @@ func (e *Endpoint) admit(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	tellClock(w, r)
 	e.mux.ServeHTTP(w, r)
 }
 

@@ -58,7 +58,7 @@ func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Rep
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
-		body, err := encode(handler.answer(r.Context(), request))
+		body, err := encode(handler.answer(contextOf(r), request))
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusInternalServerError)
 			return
@@ -77,7 +77,7 @@ func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Rep
 // error is a *signal.Refusal if the node answered, and any other if it did not.
 func (m Method[Request, Reply]) Call(ctx context.Context, e *Endpoint, node string, request Request) (Reply, error) {
 	if handler, ok := e.handlers[string(m)].(Handler[Request, Reply]); ok && node == e.config.Name {
-		return handler.answer(ctx, request).open()
+		return handler.answer(ownContext(ctx), request).open()
 	}
 	var answer envelope[Reply]
 	if err := e.post(ctx, node, m.path(node), request, &answer); err != nil {
@@ -97,6 +97,9 @@ func (e *Endpoint) post(ctx context.Context, node, path string, request, answer 
 	}
 	call, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address.String()+path, bytes.NewReader(body))
 	if err != nil {
+		return err
+	}
+	if err := e.date(call); err != nil {
 		return err
 	}
 	call.Header.Set(protocolHeader, e.versions)

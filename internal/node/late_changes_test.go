@@ -1,0 +1,43 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/client"
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/sim/virtual"
+)
+
+// Whichever of its calls is held up, and for however long, a renewal must not undo a later one.
+func TestARenewalThatWasHeldUpBetweenNodesIsNotTakenLater(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, paths := newCluster(t), valves{}
+		revoked, withFile := c.revokedFile()
+		origin, edge := c.add("origin", "origin", withFile, paths.to(c, "edge")), c.add("edge", "edge", withFile)
+		c.publish(origin, "game", 0)
+		time.Sleep(3 * time.Second)
+		path := paths["origin>edge"]
+		path.delay = func() time.Duration { return 20 * time.Millisecond }
+		for i := range 12 {
+			var location firstLocation
+			viewer := testkit.Must(client.Watch(c.Context(), edge.self.URL+"/whep/cup/game",
+				client.WatchOptions{Token: c.tokenFor("first", token.Watch), HTTPClient: &http.Client{Transport: stockOffers{&location}}}))
+			session, latest := *location.path.Load(), fmt.Sprint("latest", i)
+			time.AfterFunc(time.Duration(i/2)*15*time.Millisecond, func() { path.shut([]time.Duration{time.Second, 4 * time.Second}[i%2]) })
+			go c.renew(origin.self.URL+session, c.tokenFor("earlier", token.Watch), 0)
+			time.Sleep(300 * time.Millisecond)
+			c.expect(c.renew(edge.self.URL+session, c.tokenFor(latest, token.Watch), 0), 204, "")
+			time.Sleep(5 * time.Second)
+			c.write(revoked, latest+"\n")
+			time.Sleep(2 * time.Second)
+			c.expect(c.do(http.MethodGet, edge.self.URL+session, ""), 404, signal.NoSession)
+			viewer.Close()
+		}
+	})
+}
