@@ -43,12 +43,15 @@ test('the watch page rewinds without a seat, changes camera in place, goes live 
   await video('the main picture to play from its start', 'player.recording.stream === "game" && video.currentTime > 1 && video.played.length > 0 && video.played.start(0) < 4.5');
 });
 
-test('a viewer who has given its seat up for a replay returns as a newcomer', async (t) => {
+test('a viewer who has given its seat up for a replay returns as a newcomer, without its old frame', async (t) => {
   const cluster = await Cluster.start(t, { edges: 1 });
   await cluster.send([{ stream: 'game' }]);
   const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
   await plays(page, 'game');
   await page.evaluate('player.replay()');
+  const coverIsBlack = await page.locator('.spillway-picture canvas').evaluate((/** @type {HTMLCanvasElement} */ cover) =>
+    cover.getContext('2d')?.getImageData(0, 0, cover.width, cover.height).data.every((value, i) => value === (i % 4 === 3 ? 255 : 0)));
+  assert.ok(coverIsBlack, 'the last live frame would be shown again');
   const [offer] = await Promise.all([page.waitForRequest('**/whep/**'), page.evaluate('player.goLive()')]);
   assert.ok(!new URL(offer.url()).searchParams.has('ticket'), 'it asked for a seat that is kept for failovers');
   await plays(page, 'game');

@@ -497,3 +497,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Zeros in a playlist pass as a comment](zeros-in-a-playlist-pass-as-a-comment.md)
 - [Removing a live stream's folder spoils what is recorded afterwards](slow-removal-spoils-the-next-recording.md)
 - [SIGHUP or SIGUSR1 ends an edge's covered sessions](a-hang-up-ends-covered-sessions.md)
+- [Go live shows the frame from before the rewind](go-live-shows-an-old-frame.md)
+- [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)
+- [An earlier narrower token's timer ends a session early](old-timer-ends-a-narrowed-session.md)

@@ -155,10 +155,11 @@ export class Picture {
       this.#still.height = this.video.videoHeight;
       this.#still.getContext('2d')?.drawImage(this.video, 0, 0);
       this.#still.hidden = this.#stillIsBlack = false;
-    } else if (this.#still.hidden && this.#lent) this.#coverInBlack();
+    } else if (this.#still.hidden && this.#lent) this.coverInBlack();
   }
 
-  #coverInBlack() {
+  /** Covers the video with no frame, since its last will be old by the time that it is seen. */
+  coverInBlack() {
     if (!this.#stillIsBlack) this.#still.getContext('2d')?.fillRect(0, 0, this.#still.width, this.#still.height);
     [this.#still.hidden, this.#stillIsBlack] = [false, true];
   }
@@ -170,7 +171,7 @@ export class Picture {
   lend(state) {
     this.hold();
     this.#hide(state === 'stalled' || state === 'idle');
-    if (state === 'idle' && !this.#still.hidden) this.#coverInBlack(); // its frame will be old by the time that it is shown again
+    if (state === 'idle' && !this.#still.hidden) this.coverInBlack();
     this.#lent = state;
   }
 

@@ -156,7 +156,9 @@ export class Viewer extends EventTarget {
   /** @param {boolean} suspended true gives up the seat, and false joins again like a newcomer */
   suspend(suspended) {
     this.#suspended = suspended;
-    if (suspended) this.#release();
+    if (!suspended) return;
+    this.#release();
+    for (const picture of this.#stage.pictures.values()) picture.coverInBlack();
   }
 
   /** Leaves the broadcast and frees the seat. */
