@@ -89,6 +89,12 @@ export class Stage {
     for (const session of this.#sessions) this.retire(session);
   }
 
+  /** Closes its sessions, and keeps no frame for the viewer's return. */
+  clear() {
+    this.close();
+    for (const picture of this.pictures.values()) picture.coverInBlack();
+  }
+
   /** @param {number} now ms */
   #follow(now) {
     for (const picture of this.pictures.values()) picture.follow(now, this.newest?.line(picture.name), this.connected);

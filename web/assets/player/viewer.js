@@ -156,9 +156,7 @@ export class Viewer extends EventTarget {
   /** @param {boolean} suspended true gives up the seat, and false joins again like a newcomer */
   suspend(suspended) {
     this.#suspended = suspended;
-    if (!suspended) return;
-    this.#release();
-    for (const picture of this.#stage.pictures.values()) picture.coverInBlack();
+    if (suspended) this.#release();
   }
 
   /** Leaves the broadcast and frees the seat. */
@@ -174,7 +172,7 @@ export class Viewer extends EventTarget {
     this.doors.rest();
     this.#next?.close();
     this.#fallback.close();
-    this.#stage.close();
+    this.#stage.clear();
   }
 
   async #run() {
