@@ -402,3 +402,20 @@ func TestAPostFromADoorOfThePreviousReleaseComesOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOriginThatIsCutOffConfirmsNoMessage(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, paths := newCluster(t), valves{}
+		one := c.add("one", "origin", paths.to(c, "two"))
+		c.add("two", "origin")
+		feed := newTap(one.self.Link)
+		c.add("edge", "edge", func(config *Config) { config.Via = map[string]string{"one": feed.address} })
+		c.sendGame(0, 2)
+		c.sendGame(1, 1)
+		paths["one>two"].shut(time.Minute)
+		c.expect(c.postMessage(one, token.Publish, "1:0"), 204, "")
+		feed.cut = true
+		c.expect(c.postMessage(one, token.Publish, "2:0"), 503, signal.Unavailable)
+	})
+}

@@ -116,7 +116,11 @@ func (o *Origin) MessageState(stream media.StreamID) timed.State {
 	defer o.mu.Unlock()
 	now := mono.Now()
 	log := o.messages.find(now, stream).load()
-	return timed.State{Message: log.Latest(), Recent: log.Export(now, 0), OnAir: o.senderOnAir(stream) != nil, Clock: now}
+	state := timed.State{Message: log.Latest(), Recent: log.Export(now, 0), Clock: now}
+	if s := o.senderOnAir(stream); s != nil {
+		state.OnAir, state.Sent = true, s.messagesSent.Load()
+	}
+	return state
 }
 
 // OrderMessage puts a message after all that the stream has had, for the next frame of the sender on air. It returns a copy

@@ -14,4 +14,4 @@ Found by: model testers of the tree and of request histories
 
 **Cost.** A listed stream may get `unavailable` until its keyframe comes. An ended one stays listed until each of the edge's parents has said so or been given up. `TestAStreamIsListedOnlyOnceItCanBeWatched` required that a cold edge omit a stream which its door was serving, and now requires the opposite.
 
-**Tests.** `TestAnUnwatchedStreamStaysLiveThroughATakeover` and that test in `internal/node`; `TestListsStayWholeWhileTheFleetCeasesToBeSelective` in `sim/treesim`.
+**Tests.** `TestAnUnwatchedStreamStaysLiveThroughATakeover` and that test in `internal/node`; `TestListsStayWholeWhileTheFleetCeasesToBeSelective` in `sim/treesim` checks the directory on which lists now rest, and passed before too.

@@ -17,6 +17,8 @@ That alone failed one seed of 24: an origin that had just gone on air took a pos
 Three of 200 seeds then still lost a message. A sender on air held its frames back for a returning primary, which won and hung up at once. The first sender began anew at a held keyframe, which had got its messages while that sender counted as on air, and the frames before it were dropped. The election now says which layers are settled (`Orders.Settled`), and every other keyframe repeats the recent messages.
 A copy for an origin that had not answered the door's survey could also leave a gap, which origins would never have noticed. It now has all recent messages.
 
+A model tester of these fixes then got 204 at the door of an origin that had just been cut off, and the standby never had the message (tally-4). If any origin lacks a message, the door now waits until a child has reported the frame that carries it. Requiring every origin would have refused all posts while one hangs. `TestAnOriginThatIsCutOffConfirmsNoMessage` shows it.
+
 **Cost.** One more round trip for each post, if there are several origins. A door of f187c207 still gives a refused message to the origins that are not on air.
 
 **What remains.** A message that is posted at the moment of a takeover, at a door that is cut from the new origin, can still be overtaken there by another door's post. That needs the two posts to overlap, or the second door to be cut from the old origin. It has not been seen.

@@ -23,6 +23,8 @@ type airing struct {
 	latest [media.Tracks]media.Position
 	opened keyframe.Layers // the tracks that have had a keyframe above the floor
 
+	taken media.Position // the furthest that a child has said it has got, in the sender's positions
+
 	delay                  time.Duration // what a bidder has asked for
 	delayUntil, yieldUntil mono.Time
 }
@@ -65,6 +67,18 @@ func (s *Sender) leaveAir(now mono.Time) {
 func (s *Sender) updateContest(now mono.Time) {
 	said := s.airing.feed.OnAir(now)
 	s.contest.advance(now, now, &said)
+}
+
+// NoteTaken notes how far the origin's publications have got at a child.
+func (o *Senders) NoteTaken(report *wire.Report) {
+	for i := range report.OnAir {
+		said := &report.OnAir[i]
+		for _, s := range o.contests.Of(o.feeds.Catalog.Of(said.Stream)).senders {
+			if a := &s.airing; s.Airing() && said.Epoch == a.epoch && !said.Starved {
+				a.taken = max(a.taken, said.Position-a.shift)
+			}
+		}
+	}
 }
 
 // Superseded reports that the sender's publication no longer reaches viewers: a later one exists, or its timeline lies behind what they have seen.

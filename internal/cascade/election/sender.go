@@ -29,15 +29,16 @@ const (
 // Orders are what an origin is to do about a sender.
 type Orders struct {
 	State       signal.SenderState
-	Outranks    bool          // it stands by, but will take over from the sender on air
-	Wanted      uint8         // bit 1<<layer is set for each layer whose keyframe is wanted
-	Settled     uint8         // likewise for each layer whose next keyframe will follow its last frame on air, and so cannot begin a publication
-	MayAsk      bool          // it is on air or about to be, so its keyframes are worth asking for
-	Shared      bool          // another connection may have its encoder, so each request needs a permit
-	Trail       time.Duration // what a takeover by the sender would skip now; zero while it is on air
-	MostWatched bool          // its stream has one of the largest audiences of a fleet with many streams. The tree sets it
-	Silent      bool          // the sender is to get no RTCP, so that one which can publish elsewhere does
-	End         error         // if set, the session is to be closed. A *signal.Refusal is for the sender to hear
+	Outranks    bool           // it stands by, but will take over from the sender on air
+	Wanted      uint8          // bit 1<<layer is set for each layer whose keyframe is wanted
+	Settled     uint8          // likewise for each layer whose next keyframe will follow its last frame on air, and so cannot begin a publication
+	MayAsk      bool           // it is on air or about to be, so its keyframes are worth asking for
+	Shared      bool           // another connection may have its encoder, so each request needs a permit
+	Trail       time.Duration  // what a takeover by the sender would skip now; zero while it is on air
+	Taken       media.Position // its frames up to this one are known to have left the origin
+	MostWatched bool           // its stream has one of the largest audiences of a fleet with many streams. The tree sets it
+	Silent      bool           // the sender is to get no RTCP, so that one which can publish elsewhere does
+	End         error          // if set, the session is to be closed. A *signal.Refusal is for the sender to hear
 }
 
 // Sender is one sender's session at its origin. It may go on air many times, each as a new publication.
@@ -124,7 +125,7 @@ func (s *Sender) Poll(now mono.Time, wall time.Time, sending Sending) Orders {
 	orders := Orders{State: signal.Starting, Shared: s.sharesEncoder(now), Silent: s.origin.around.Unheard()}
 	if s.Airing() {
 		orders.State, orders.MayAsk, orders.Wanted = signal.OnAir, !s.askedBeyondSplit(now), s.Wanted(now)|uint8(keyframe.All&^s.airing.opened)
-		if s.state == onAir && now >= s.airing.delayUntil && len(s.held) == 0 {
+		if orders.Taken = s.airing.taken; s.state == onAir && now >= s.airing.delayUntil && len(s.held) == 0 {
 			orders.Settled = uint8(s.airing.opened)
 		}
 		return orders

@@ -142,6 +142,9 @@ func (o *Origin) Stats(now mono.Time) Stats {
 func (o *Origin) TakeReport(now, sentAt mono.Time, from topology.Peer, report *wire.Report) {
 	o.audiences.takeReport(now, from, report)
 	o.senders.TakeReport(now, sentAt, report)
+	if from.Name != o.self.Name || !o.standing.Attended { // its own edge speaks for the fleet only if there is no other
+		o.senders.NoteTaken(report)
+	}
 	o.served.Merge(sentAt, report.Served)
 	o.served.MergeAvailable(sentAt, report)
 }

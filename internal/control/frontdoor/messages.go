@@ -29,6 +29,9 @@ const (
 // waits before it repeats the post at another door, after which the back end goes on to newer ones.
 const postLife = 2500 * time.Millisecond
 
+// sentPoll is how often a door asks whether a message has left its origin.
+const sentPoll = 40 * time.Millisecond
+
 // messageRequest gives an origin a message that has its number. The previous release knows nothing of Copy:
 // its doors number a message themselves and send it to every origin, and its origins reply whether they are on air.
 type messageRequest struct {
@@ -113,6 +116,7 @@ type posting struct {
 	door     *Door
 	stream   media.StreamID
 	origins  []string // those that are yet to have it
+	owner    string   // the one that has taken it, unless that is of the previous release
 	deadline time.Time
 	states   map[string]originState // of those that answered the survey
 }
@@ -168,6 +172,7 @@ func (p *posting) order(ctx context.Context, message timed.Message) (timed.Copy,
 	if answer.err != nil && !signal.IsRefusal(answer.err) {
 		return timed.Copy{}, p.unavailable()
 	}
+	p.owner = owner
 	p.takenBy(owner)
 	return answer.reply, answer.err
 }
@@ -203,22 +208,41 @@ func (p *posting) takenBy(origins ...string) {
 
 // spread copies what the owner has taken to the other origins, and waits for those that answered the survey.
 // It fails if one of them has gone on air meanwhile, and has taken a later message.
+// An origin that lacks the message may be about to take over, so it then counts only once it is on its way to viewers.
 func (p *posting) spread(ctx context.Context, taken timed.Copy) error {
 	request := messageRequest{p.stream, taken.Messages[len(taken.Messages)-1].Message, &taken}
 	answers := askOrigins(ctx, p.door, p.origins, postLife, postMessageCall, request)
 	awaited := func(origin string) bool { _, answered := p.states[origin]; return answered }
-	for late := time.After(time.Until(p.deadline)); slices.ContainsFunc(p.origins, awaited); {
+	missed := p.door.config.MayLackMembers()
+	for late := time.After(time.Until(p.deadline) - lastSessionWithin); slices.ContainsFunc(p.origins, awaited); {
 		select {
 		case answer := <-answers:
 			if signal.IsRefusal(answer.err) && signal.AsRefusal(answer.err).Reason == signal.Unavailable {
 				return answer.err
 			}
+			missed = missed || answer.err != nil
 			p.takenBy(answer.origin)
 		case <-late:
-			return nil
+			clear(p.states)
 		}
 	}
+	if p.owner != "" && (missed || len(p.origins) > 0) {
+		return p.awaitSending(ctx, request.Message.Serial)
+	}
 	return nil
+}
+
+// awaitSending waits until the owner's frames have taken a message into the tree.
+func (p *posting) awaitSending(ctx context.Context, serial uint64) error {
+	for ; time.Until(p.deadline) > 0; time.Sleep(sentPoll) {
+		answer := <-askOrigins(ctx, p.door, []string{p.owner}, time.Until(p.deadline), latestMessageCall, p.stream)
+		if answer.reply.Sent >= serial {
+			return nil
+		} else if !answer.reply.OnAir {
+			break
+		}
+	}
+	return signal.Refuse(signal.Unavailable, "the message is not known to have reached viewers, nor every origin that may take over %s", p.stream.Stream)
 }
 
 func (p *posting) unavailable() error {

@@ -107,6 +107,7 @@ type State struct {
 	Message // the latest
 	Recent  []Aged
 	OnAir   bool
+	Sent    uint64    // frames with the messages up to this one have reached the tree
 	Clock   mono.Time // the origin's
 }
 

@@ -15,6 +15,10 @@ type Writer struct {
 	layers    [media.MaxLayers]layer
 	newest    media.Position            // of any layer
 	carriedAt map[uint64]media.Position // by serial number: the last picture in which a layer had a message for the first time
+
+	sent    uint64         // as Sent last returned it
+	sending uint64         // what it will return
+	sentBy  media.Position // once the frames up to this one have left
 }
 
 type layer struct {
@@ -40,6 +44,17 @@ func (w *Writer) Carried() uint64 {
 		}
 	}
 	return carried
+}
+
+// Sent returns the serial number up to which messages have left the origin, given how far its frames have. Call it often.
+func (w *Writer) Sent(taken media.Position) uint64 {
+	if taken >= w.sentBy {
+		w.sent = w.sending
+	}
+	if w.sent == w.sending {
+		w.sending, w.sentBy = w.Carried(), w.newest
+	}
+	return w.sent
 }
 
 // Write adds to a frame that nobody else has yet the messages that its layer has not had. Those that do not fit wait for the next.
