@@ -81,7 +81,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 - [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
-- [An export follows a layer that has stopped](export-follows-a-stopped-layer.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
 
@@ -132,6 +131,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A choice that was made just before an edge failed was lost](choice-lost-as-an-edge-fails.md)
 - [A clip begins on the lowest layer](clip-begins-on-the-lowest-layer.md)
 - [A viewer got no reason when its stream turned to a codec that it lacked](codec-turns.md)
+- [A connected sender's long break takes its full time](connected-senders-break-takes-time.md)
 - [A door closed a connection under its client's next request](connection-closed-early.md)
 - [A folder with several takes that is copied back loses what came meanwhile](copied-back-folder-counts-takes-apart.md)
 - [One corrupt SPS led every later keyframe](corrupt-sps-kept.md)
@@ -167,6 +167,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
 - [Streams that ended together stayed listed](ended-streams-stayed-listed.md)
+- [Retention sets a replay's numbers back to 0](expired-layer-loses-its-numbers.md)
+- [An export follows a layer that has stopped](export-follows-a-stopped-layer.md)
 - [An export takes damage for a live copy](export-passes-over-damage.md)
 - [A session that migrates in a split also gets a line that says `edge-failed`](false-edge-failed-line.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)
@@ -336,6 +338,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Refused offers over HTTP/2 evicted good requests](refused-http2-bodies.md)
 - [An empty edge said `full` to those who waited for the start](refused-offers-book-the-path.md)
 - [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
+- [The renditions of a replay or an export begin and stop apart](renditions-of-a-replay-begin-apart.md)
 - [Revoking a renewed token did not stop the player](renewed-token-not-revoked.md)
 - [A renewed token cost the player its grace, or its main picture](renewed-token.md)
 - [A packet lost during a burst of the bitrate was not repaired](repair-refused-at-stated-rate.md)

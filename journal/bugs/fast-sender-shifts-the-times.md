@@ -15,7 +15,7 @@ A position on the timeline was taken for the time of day. The timeline may never
 ## The fix
 
 The packager measures the lead against its clock, and stores it with each segment. Replays and exports go by that.
-Live playlists still give the timeline, since all packagers must give the same text. They would need the lead from the origin. Letting a break use up the lead would not do: 56 s would be left in this case.
+Live playlists still give the timeline, since all packagers must give the same text. They would need the lead from the origin, and the released player takes their dates for the timeline when it changes between HLS and WebRTC. Letting a break use up the lead would not do: 56 s would be left in this case.
 
 ## The cost
 

@@ -44,16 +44,11 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | leads-17 | One large Opus packet ends a gateway's whole feed, with its video. |
 | leads-18 | The shipped Varnish rules refuse a good Bearer token. |
 | night-3 | After a finished rolling restart, one edge's death ends stock viewers that `status` calls covered |
-| packager-13 | The replay of a stream from the publish page never starts |
-| packager-12 | A sender without audio makes the replay hang or skip, or never start |
 | packager-5 | Stock HLS players freeze when a standby has fewer layers, or a layer or the audio stops |
 | packager-6 | Step 2 of a secret's rotation stops stock hls.js players |
 | packager-16 | Chromium's own player has sound and picture 1 s apart on a healthy stream |
-| packager-15 | After a packager's restart, the export plays with its sound 6 s ahead |
 | packager-14 | A packager without a feed says that a live event's recording has ended |
 | packager-17 | The Varnish rules refuse replays while no origin runs |
-| packager-8 | A long break of a connected sender takes its full time in replay and export |
-| packager-7 | Retention sets a replay's sequence numbers back to 0 |
 | packager-19 | A packager that is back at its address can still cause 404 (close to N67) |
 | state-24 | Step 2 of rotating the secret stops a stock hls.js player for good. |
 | connect-2 | A burst over 50 Mbit/s costs a feed its standby for good, and a stale 413 later blocks its failover |

@@ -33,9 +33,13 @@ type Init struct {
 	codec codecs.Codec
 }
 
+// AnyVideo stands for any video track where only its clock matters. It has no Data.
+var AnyVideo = &Init{codec: &codecs.H264{}}
+
+// The initialisation sections of all audio.
 var (
-	opusInit = mustInit(&codecs.Opus{ChannelCount: audioChannels})
-	aacInit  = mustInit(&codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{
+	OpusInit = mustInit(&codecs.Opus{ChannelCount: audioChannels})
+	AACInit  = mustInit(&codecs.MPEG4Audio{Config: mpeg4audio.AudioSpecificConfig{
 		Type: mpeg4audio.ObjectTypeAACLC, SampleRate: audioRate, ChannelConfig: audioChannels,
 	}})
 )

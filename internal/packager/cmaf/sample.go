@@ -59,7 +59,7 @@ func H264(frame *media.Frame) (Sample, error) {
 
 // Opus converts one packet.
 func Opus(position media.Position, packet []byte) Sample {
-	return Sample{Position: position, Length: media.Ticks(feed.OpusDuration(packet)), Init: opusInit, Data: packet}
+	return Sample{Position: position, Length: media.Ticks(feed.OpusDuration(packet)), Init: OpusInit, Data: packet}
 }
 
 // AAC converts consecutive ADTS frames of stereo AAC-LC at 48 kHz.
@@ -69,7 +69,7 @@ func AAC(position media.Position, frames []byte) (samples []Sample, err error) {
 		return nil, err
 	}
 	for _, packet := range packets {
-		samples = append(samples, Sample{Position: position, Length: aacFrameLength, Init: aacInit, Data: packet.AU})
+		samples = append(samples, Sample{Position: position, Length: aacFrameLength, Init: AACInit, Data: packet.AU})
 		position += aacFrameLength
 	}
 	return samples, nil

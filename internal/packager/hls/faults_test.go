@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hlstest"
 )
 
@@ -180,7 +181,7 @@ func (p *packager) checkComplete(t *testing.T, frames []*media.Frame) {
 			if sample.Duration > 1440 && sample.Duration < 4*48000 {
 				t.Fatalf("an audio packet of 20 ms lasts for %d samples in %s", sample.Duration, s.Name)
 			}
-			if !slices.Equal(sample.Payload, opusSilence) {
+			if !slices.Equal(sample.Payload, cmaf.OpusSilence) {
 				packets++
 			}
 		}

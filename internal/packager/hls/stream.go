@@ -29,9 +29,6 @@ const (
 
 var errTooLarge = fmt.Errorf("the sender has sent over %d MB for 2 s of its timestamps", maxSlotBytes>>20)
 
-// opusSilence is an Opus packet of 20 ms.
-var opusSilence = []byte{0xf8, 0xff, 0xfe}
-
 // Stream holds the newest segments of one stream. It is not safe for concurrent use, except that readers may share it.
 type Stream struct {
 	// Lost is called for each frame of an H.264 stream that no segment will have, and once for each run of frames that the stream has missed.
@@ -123,12 +120,10 @@ func (s *Stream) NoteTime(position media.Position, at time.Time) {
 // addOpus fills holes with silence. In a player that plays audio samples back to back, the audio would otherwise run ahead of the video.
 func (s *Stream) addOpus(frame *media.Frame) {
 	t := &s.tracks[Opus]
-	for t.cutter != nil && !frame.AfterLoss && frame.Position-t.newest <= maxSilence {
-		silence := cmaf.Opus(max(t.cutter.held.End(), t.newest+1), opusSilence)
-		if silence.Position+silence.Length/2 > frame.Position {
-			break
+	if t.cutter != nil && !frame.AfterLoss && frame.Position-t.newest <= maxSilence {
+		for _, silence := range cmaf.OpusInit.Silence(max(t.cutter.held.End(), t.newest+1), frame.Position) {
+			t.add(s.publication, s.source, silence, false)
 		}
-		t.add(s.publication, s.source, silence, false)
 	}
 	t.add(s.publication, s.source, cmaf.Opus(frame.Position, frame.Payloads[0]), frame.AfterLoss)
 }

@@ -51,6 +51,7 @@ func (t *take) between(from, to time.Time) (kept take) {
 	if last := leading[len(leading)-1]; !to.IsZero() && to.Before(t.endedAt) {
 		end = last.end + media.Ticks(max(to.Sub(last.timeOf(last.end)), 0))
 	}
+	kept.trimmed = t.trimmed && start == 0
 	for r := range hls.Renditions {
 		for _, s := range cutAt(beginAt(t.segments[r], r, start), end) {
 			kept.add(r, s)
@@ -69,7 +70,7 @@ func beginAt(segments []stored, r hls.Rendition, start media.Position) []stored 
 	}
 	segments = slices.Clone(segments[first:])
 	if s := &segments[0]; s.start < start-media.SameInstant {
-		s.start, s.cut = start, true
+		s.start, s.made = start, cutKind
 	}
 	return segments
 }

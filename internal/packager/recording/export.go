@@ -24,7 +24,7 @@ type exported struct {
 }
 
 // Export writes the recording as one fragmented MP4, with the best video layer that has each picture and the given audio rendition.
-// No frame is changed. The time between takes is left out.
+// No frame is changed. The time between takes is left out. Silence fills the holes in the audio, which players would otherwise close up.
 func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Rendition) error {
 	tracks, segments, err := r.layOut(audio)
 	if err != nil {
@@ -38,28 +38,38 @@ func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Renditi
 		return err
 	}
 	for i, s := range segments {
-		path := filepath.Join(r.folder, s.name)
-		data, err := os.ReadFile(path)
+		data, err := r.readSegment(tracks[s.track], s.stored)
 		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
-		if len(data) != s.bytes {
-			return fmt.Errorf("%s is damaged: it has %d bytes, and was stored with %d", path, len(data), s.bytes)
-		}
-		if s.cut {
-			data, err = cut(tracks[s.track], data, s.start, s.end)
-		}
-		if err == nil {
-			data, err = tracks[s.track].Rewrite(data, s.track+1, uint32(i+1), s.at)
-		}
-		if err != nil {
-			return fmt.Errorf("%s is damaged: %w", path, err)
+		if data, err = tracks[s.track].Rewrite(data, s.track+1, uint32(i+1), s.at); err != nil {
+			return fmt.Errorf("%s is damaged: %w", filepath.Join(r.folder, s.name), err)
 		}
 		if _, err := out.Write(data); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *Recording) readSegment(track *cmaf.Init, s stored) ([]byte, error) {
+	if s.made == silenceKind {
+		return makeSegment(s.made, s.start, s.end, r.folder, s.name)
+	}
+	path := filepath.Join(r.folder, s.name)
+	data, err := os.ReadFile(path)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(data) != s.bytes:
+		err = fmt.Errorf("it has %d bytes, and was stored with %d", len(data), s.bytes)
+	case s.made == cutKind:
+		data, err = cut(track, data, s.start, s.end)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return data, nil
 }
 
 // OnDisk leaves out the segments whose files a copy of a live recording lacks, and those that depend on them. It returns the paths of all these.
@@ -101,10 +111,17 @@ func (r *Recording) OnDisk() (rest *Recording, missing []string) {
 
 // layOut returns the file's tracks, and its segments in the order of their times.
 func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments []exported, err error) {
-	for _, pick := range []func(*take) []stored{(*take).bestPictures, func(t *take) []stored { return t.segments[audio] }} {
+	picks := []func(take) []stored{func(t take) []stored { return cutAt(slices.Clone(t.bestPictures()), t.end) }}
+	if r.Has(audio) {
+		picks = append(picks, func(t take) []stored {
+			t.trimmed = false // a file has no numbers to keep
+			return t.sound(audio, false)
+		})
+	}
+	for _, pick := range picks {
 		first, elapsed := len(segments), media.Position(0)
 		for _, t := range r.takes {
-			for _, s := range pick(&t) {
+			for _, s := range pick(t) {
 				segments = append(segments, exported{s, len(tracks), elapsed + s.start - t.start})
 			}
 			elapsed += t.end - t.start

@@ -14,6 +14,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hls"
 	"spillway.example/spillway/internal/packager/hlstest"
 )
@@ -28,14 +29,16 @@ func fragmentsOf(t *testing.T, recording *Recording) []byte {
 	return file.Bytes()[bytes.Index(file.Bytes(), []byte("moof"))-4:]
 }
 
-// exportedFrames returns those of the video, and those of the audio.
+// exportedFrames returns those of the video, and those of the audio without the silence in its holes.
 func exportedFrames(t *testing.T, recording *Recording) (frames [2][][]byte) {
 	t.Helper()
 	var parts fmp4.Parts
 	testkit.Must(0, parts.Unmarshal(fragmentsOf(t, recording)))
 	for _, part := range parts {
 		for _, sample := range part.Tracks[0].Samples {
-			frames[part.Tracks[0].ID-1] = append(frames[part.Tracks[0].ID-1], sample.Payload)
+			if !bytes.Equal(sample.Payload, cmaf.OpusSilence) {
+				frames[part.Tracks[0].ID-1] = append(frames[part.Tracks[0].ID-1], sample.Payload)
+			}
 		}
 	}
 	return frames
@@ -160,9 +163,6 @@ func TestZerosAnywhereInAPlaylistAreNoticed(t *testing.T) {
 }
 
 func TestAReplayOfALayerThatHasStoppedGoesOn(t *testing.T) {
-	if testkit.ExpectFailure(t, "a gap where another layer has pictures") {
-		return
-	}
 	dir, top := t.TempDir(), slices.DeleteFunc(segmentsOf(1, 2*time.Second, 0, 6), func(s *hls.Segment) bool { return s.Rendition != 0 })
 	for _, s := range top {
 		s.Rendition, s.Name = 1, strings.Replace(s.Name, "video0", "video1", 1)

@@ -169,9 +169,12 @@ func (f *folder) note(r hls.Rendition, s stored) {
 func (f *folder) takeOf(r hls.Rendition, s stored) int {
 	var newest stored
 	for _, newest = range f.takes {
-		if newest.take >= f.playlists[r].last.take && newest.publication == s.publication && s.start-newest.end <= maxHole {
+		if newest.take >= f.playlists[r].last.take && newest.publication == s.publication && s.start-newest.framesEnd() <= maxHole {
 			return newest.take
 		}
+	}
+	if !s.independent { // it needs the frames before the break
+		return newest.take
 	}
 	return newest.take + 1
 }
@@ -197,6 +200,7 @@ func (f *folder) store(segment *hls.Segment) error {
 		return errUnusable
 	}
 	s.take = f.takeOf(r, s)
+	s.late = f.comesLate(r, s)
 	if err := f.createFiles(segment); err != nil {
 		return err
 	}

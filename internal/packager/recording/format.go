@@ -28,7 +28,7 @@ const (
 	versionTag    = "#SPILLWAY-RECORDING:"
 	segmentTag    = "#SPILLWAY-SEGMENT:"
 	segmentFields = "take=%d,publication=%d,start=%d,end=%d,bytes=%d,key=%t"
-	timingFields  = ",idle=%d,ahead=%d" // they follow the others, except in recordings of release 0.7.0
+	timingFields  = ",idle=%d,ahead=%d,late=%t" // they follow the others, except in recordings of release 0.7.0
 	mapTag        = `#EXT-X-MAP:URI=`
 	indexName     = "index.m3u8"
 
@@ -48,7 +48,8 @@ type stored struct {
 	bytes       int
 	independent bool
 	idle, ahead media.Position // as in hls.Segment
-	cut         bool           // its file has other limits than start and end
+	late        bool           // see folder.comesLate
+	made        string         // the kind, if a replay or an export makes it and does not take a file as it is
 }
 
 // entryOf describes a segment that has no take yet.
@@ -78,7 +79,7 @@ func playlistHeader() []byte {
 
 // text returns the lines that add the segment to a playlist. The previous segment is zero for the first.
 func (s stored) text(previous stored) []byte {
-	text := fmt.Appendf(nil, segmentTag+segmentFields+timingFields+"\n", s.take, s.publication, s.start, s.end, s.bytes, s.independent, s.idle, s.ahead)
+	text := fmt.Appendf(nil, segmentTag+segmentFields+timingFields+"\n", s.take, s.publication, s.start, s.end, s.bytes, s.independent, s.idle, s.ahead, s.late)
 	entry := hls.Entry{Name: s.name, Init: s.init, Start: s.start - s.ahead, Length: s.end - s.start, Discontinuity: previous.name != "" && !s.follows(previous)}
 	return entry.Append(text, previous.init, ownName)
 }
@@ -141,7 +142,7 @@ func parsePlaylist(text []byte) (p storedPlaylist, err error) {
 				return p, fmt.Errorf("the entry before line %d is damaged", number)
 			}
 			found, _ := fmt.Sscanf(fields, segmentFields+timingFields,
-				&next.take, &next.publication, &next.start, &next.end, &next.bytes, &next.independent, &next.idle, &next.ahead)
+				&next.take, &next.publication, &next.start, &next.end, &next.bytes, &next.independent, &next.idle, &next.ahead, &next.late)
 			if found < strings.Count(segmentFields, "%") {
 				next.bytes = 0
 			}

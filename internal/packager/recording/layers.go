@@ -63,7 +63,7 @@ func cutAt(segments []stored, end media.Position) []stored {
 	}
 	if n := len(segments); n > 0 && segments[n-1].end > end {
 		last := &segments[n-1]
-		last.idle, last.end, last.cut = max(end-last.framesEnd(), 0), end, true
+		last.idle, last.end, last.made = max(end-last.framesEnd(), 0), end, cutKind
 	}
 	return segments
 }

@@ -123,7 +123,12 @@ func named(t *testing.T, dir string, truth []*hls.Segment) map[string]uint64 {
 	for _, r := range []hls.Rendition{0, hls.Opus} {
 		var decoder hlstest.Decoder
 		for _, entry := range recording.Playlist(r, true).Entries {
-			if entry.Name == "" {
+			made := madeName.FindStringSubmatch(entry.Name)
+			if made != nil {
+				testkit.Must(ReadFile(dir, game, entry.Name))
+				entry.Name = made[4]
+			}
+			if entry.Name == "" || made != nil && made[1] != cutKind {
 				continue
 			}
 			want := truth[slices.IndexFunc(truth, func(s *hls.Segment) bool { return s.Name == entry.Name })]
@@ -296,11 +301,11 @@ func TestAReplayLeavesOutLongBreaksAndKeepsItsRenditionsInStep(t *testing.T) {
 	record(t, dir, segmentsOf(2, 6*time.Second, 3600, 3612))
 	recording := testkit.Must(Read(dir, game))
 	for _, r := range []hls.Rendition{0, 1, hls.Opus, hls.AAC} {
-		lengths := map[int64]int{}
+		lengths := map[int64]float64{}
 		for _, s := range hlstest.Parse(string(recording.Playlist(r, true).Text(ownName))).Segments {
-			lengths[s.Discontinuity] += int(s.Seconds + 0.5)
+			lengths[s.Discontinuity] += s.Seconds
 		}
-		if want := map[int64]int{0: 30, 1: 10, 2: 12}; !maps.Equal(lengths, want) {
+		if want := map[int64]float64{0: 30, 1: 10, 2: 12}; !maps.EqualFunc(lengths, want, func(a, b float64) bool { return max(a-b, b-a) < 0.25 }) {
 			t.Errorf("the takes of %v last %v s, want %v", r, lengths, want)
 		}
 	}

@@ -15,10 +15,6 @@ import (
 	"spillway.example/spillway/internal/packager/hls"
 )
 
-// minEdgeGap is the shortest hole at the start or end of a take that a playlist lists. Renditions are cut
-// at different places, so shorter ones are usual, and players align them by their timestamps.
-const minEdgeGap = 4 * media.Second
-
 // Recording is what was stored of one stream when it was read. It never changes.
 type Recording struct {
 	folder  string
@@ -32,6 +28,7 @@ type take struct {
 	start, end media.Position
 	ahead      media.Position // of the time of day, at its start
 	endedAt    time.Time
+	trimmed    bool // retention may have taken its start
 	segments   [hls.Renditions][]stored
 }
 
@@ -39,8 +36,8 @@ func (t *take) add(r hls.Rendition, s stored) {
 	if t.end == 0 || s.start < t.start {
 		t.start, t.ahead = s.start, s.ahead
 	}
-	if s.end > t.end {
-		t.end, t.endedAt = s.end, s.timeOf(s.end)
+	if end := s.framesEnd(); end > t.end {
+		t.end, t.endedAt = end, s.timeOf(end)
 	}
 	t.segments[r] = append(t.segments[r], s)
 }
@@ -58,7 +55,9 @@ func read(folder string) (*Recording, error) {
 		}
 		segments[r], recording.expired[r], recording.ended[r] = playlist.segments, playlist.expired, playlist.ended
 	}
-	recording.takes = takesOf(segments)
+	if recording.takes = takesOf(segments); !recording.Empty() {
+		recording.takes[0].trimmed = recording.expired != [hls.Renditions]expired{}
+	}
 	return recording, nil
 }
 
@@ -121,14 +120,6 @@ func Streams(dir, broadcast string) ([]string, error) {
 	return slices.Concat(withBoth, withoutAudio, withoutVideo), nil
 }
 
-// ReadFile returns one of a stream's stored segments or initialisation sections.
-func ReadFile(dir string, id media.StreamID, name string) ([]byte, error) {
-	if !fileName.MatchString(name) {
-		return nil, os.ErrNotExist
-	}
-	return os.ReadFile(filepath.Join(folderOf(dir, id), name))
-}
-
 // Empty reports whether the recording has no segment.
 func (r *Recording) Empty() bool { return len(r.takes) == 0 }
 
@@ -189,55 +180,4 @@ func (r *Recording) readInit(s stored) (*cmaf.Init, error) {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return init, nil
-}
-
-// Playlist returns the whole of one rendition, with a discontinuity between takes. Where a sender lacked that video layer, its best one stands in.
-// Unless the recording has ended, the last take's segments may still come, so nothing is listed in their place.
-func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
-	p := hls.Playlist{Ended: ended}
-	for i, t := range r.takes {
-		segments, growing := t.segments[rendition], !ended && i == len(r.takes)-1
-		if len(segments) == 0 && growing && t.end-t.start < maxHole {
-			break
-		}
-		if len(segments) == 0 && rendition.IsVideo() {
-			segments = t.bestLayer()
-		}
-		if entries := t.entries(segments, growing); len(entries) > 0 {
-			entries[0].Discontinuity = i > 0
-			p.Entries = append(p.Entries, entries...)
-		}
-	}
-	return p
-}
-
-// entries lists some of the take's segments, with gaps for what they leave out.
-func (t *take) entries(segments []stored, growing bool) (entries []hls.Entry) {
-	reached := t.start
-	for i, s := range segments {
-		if i > 0 || s.start-reached >= minEdgeGap {
-			entries = append(entries, hls.Gaps(reached, s.start)...)
-		}
-		entry := hls.Gaps(s.start, s.end)[0] // a segment whose sender has paused is listed no longer than a gap may be
-		entry.Name, entry.Init = s.name, s.init
-		entries, reached = append(entries, entry), s.start+entry.Length
-	}
-	if !growing && (len(segments) == 0 || t.end-reached >= minEdgeGap) {
-		entries = append(entries, hls.Gaps(reached, t.end)...)
-	}
-	for i := range entries {
-		entries[i].Start -= t.ahead
-	}
-	return entries
-}
-
-// bestLayer returns the segments of the video layer that has the most bytes.
-func (t *take) bestLayer() []stored {
-	size := func(segments []stored) (bytes int) {
-		for _, s := range segments {
-			bytes += s.bytes
-		}
-		return bytes
-	}
-	return slices.MaxFunc(t.segments[:media.MaxLayers], func(a, b []stored) int { return size(a) - size(b) })
 }

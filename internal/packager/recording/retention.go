@@ -184,7 +184,8 @@ func (f *folder) remove(name string) error {
 // rewrite has the stored playlists name only a part of what they did. It needs no free space if that is nothing.
 func (f *folder) rewrite(whole, kept *Recording, ended bool) (err error) {
 	for r := range hls.Renditions {
-		if !kept.Has(r) {
+		// A replay fills a rendition whose own segments have all gone, so its playlist stays for its counts.
+		if kept.Empty() || !whole.Has(r) && whole.expired[r] == (expired{}) {
 			err = errors.Join(err, f.remove(r.Playlist()))
 			continue
 		}
@@ -210,7 +211,11 @@ func (r *Recording) withoutOldest(before time.Time) *Recording {
 		segments := r.segments(rendition)
 		kept[rendition] = fromKeyframe(segments, r.firstYoung(segments, before))
 	}
-	return &Recording{folder: r.folder, takes: takesOf(kept)}
+	rest := &Recording{folder: r.folder, takes: takesOf(kept)}
+	if !rest.Empty() {
+		rest.takes[0].trimmed = true
+	}
+	return rest
 }
 
 // firstYoung returns the index of the first segment that was not written before a time, or -1.
@@ -235,7 +240,7 @@ func (r *Recording) firstYoung(segments []stored, before time.Time) int {
 func (r *Recording) expiredBefore(kept *Recording, rendition hls.Rendition) expired {
 	gone, segments := r.expired[rendition], r.segments(rendition)
 	for i := range len(segments) - len(kept.segments(rendition)) {
-		if gone.segments++; !segments[i+1].follows(segments[i]) {
+		if gone.segments++; i+1 == len(segments) || !segments[i+1].follows(segments[i]) {
 			gone.breaks++
 		}
 	}

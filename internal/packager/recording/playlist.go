@@ -1,0 +1,126 @@
+package recording
+
+import (
+	"slices"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+)
+
+const (
+	// fillerLength is that of the segments which fill a hole. It is a whole number of both Opus and AAC packets.
+	fillerLength = 192 * media.Second / 100
+	// minSilence is the shortest hole in the audio that is filled: over half a packet.
+	minSilence = 11 * media.Second / 1000
+	// storedWithin is how far the other renditions get before a segment of one that runs is stored.
+	storedWithin = hls.MaxSegmentLength + 2*media.Second
+)
+
+// Playlist returns the whole of one rendition, with a discontinuity between takes. Unless the recording has
+// ended, the last take's segments may still come, so nothing is listed in their place until they are overdue.
+//
+// Players need all renditions of a take to begin together, and stop where one has nothing. So silence fills
+// the audio, another layer stands in for one that has stopped, and a take's first picture is shown from its start.
+func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
+	p := hls.Playlist{Ended: ended}
+	for i, t := range r.takes {
+		growing := !ended && i == len(r.takes)-1
+		if growing && t.end-t.start < storedWithin && (t.picturesEnd() == 0 || len(t.segments[hls.Opus]) == 0) {
+			break // a segment with an earlier start may still come
+		}
+		var segments []stored
+		switch {
+		case !rendition.IsVideo():
+			segments = t.sound(rendition, growing)
+		case t.picturesEnd() > 0:
+			segments = t.pictures(rendition, growing)
+		default:
+			if segments = r.stillsFor(i, ended); segments == nil && !ended {
+				return p
+			}
+		}
+		if entries := t.entries(segments, growing); len(entries) > 0 {
+			entries[0].Discontinuity = i > 0
+			p.Entries = append(p.Entries, entries...)
+		}
+	}
+	return p
+}
+
+// entries lists some of the take's segments, with gaps for what they leave out.
+func (t *take) entries(segments []stored, growing bool) (entries []hls.Entry) {
+	reached := t.start
+	for i, s := range segments {
+		if i > 0 && s.start-reached >= minSilence {
+			entries = append(entries, hls.Gaps(reached, s.start)...)
+		}
+		entry := hls.Gaps(s.start, s.end)[0] // a segment whose sender has paused is listed no longer than a gap may be
+		if entry.Name, entry.Init = s.name, s.init; s.made != "" {
+			entry.Name = nameOfMade(s.made, s.start, s.end, s.name)
+		}
+		entries, reached = append(entries, entry), s.start+entry.Length
+	}
+	if !growing && (len(segments) == 0 || t.end-reached >= hls.MaxSegmentLength) {
+		entries = append(entries, hls.Gaps(reached, t.end)...)
+	}
+	for i := range entries {
+		entries[i].Start -= t.ahead
+	}
+	return entries
+}
+
+// sound returns an audio rendition's segments, with silence wherever it has none.
+func (t *take) sound(r hls.Rendition, growing bool) (segments []stored) {
+	silence := stored{name: r.String() + ".m4s", init: trackOfFile(r.String()).Name, made: silenceKind}
+	end := t.end
+	if growing {
+		end = onGrid(t.end - maxHole)
+	}
+	reached := t.fillFrom(t.end)
+	for i, s := range t.segments[r] {
+		if i == 0 {
+			reached = t.fillFrom(s.start)
+		}
+		if s.end-s.framesEnd() > maxAudioPacket { // players do not hold a packet as they do a picture
+			s.end, s.idle, s.made = s.framesEnd(), 0, cutKind
+		}
+		segments, reached = append(append(segments, fillers(silence, reached, s.start)...), s), s.end
+	}
+	if growing && len(segments) > 0 {
+		return segments // the last segment of audio that has stopped is stored only when the sender goes on or leaves
+	}
+	return append(segments, fillers(silence, reached, end)...)
+}
+
+// fillFrom returns from where a rendition is filled whose first segment begins at a position.
+// Retention trims each rendition at its own segments, and nothing may take the numbers of those that it has deleted.
+func (t *take) fillFrom(first media.Position) media.Position {
+	switch {
+	case !t.trimmed:
+		return t.start
+	case first-t.start <= maxHole:
+		return first
+	}
+	return onGrid(t.start + fillerLength - 1)
+}
+
+func onGrid(position media.Position) media.Position { return position - position%fillerLength }
+
+// fillers returns copies of a segment that cover a stretch. They meet on a fixed grid, so they stay the same as the stretch grows.
+func fillers(filler stored, start, end media.Position) (segments []stored) {
+	for ; end-start >= minSilence; start = filler.end {
+		if filler.start, filler.end = start, onGrid(start+minSilence+fillerLength); end-filler.end < minSilence {
+			filler.end = end
+		}
+		segments = append(segments, filler)
+	}
+	return segments
+}
+
+// withoutBreak ends a last picture that is held through the break after the take.
+func (t *take) withoutBreak(segments []stored) []stored {
+	if n := len(segments); n > 0 && segments[n-1].end-t.end > maxHole-hls.MaxSegmentLength {
+		return cutAt(slices.Clone(segments), segments[n-1].framesEnd())
+	}
+	return segments
+}

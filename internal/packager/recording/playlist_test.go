@@ -1,0 +1,130 @@
+package recording
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+	"spillway.example/spillway/internal/packager/hlstest"
+)
+
+// played fetches a rendition's replay, which must have no gap and be decodable. It returns where that begins, and how long its samples play back to back.
+func played(t *testing.T, dir string, recording *Recording, r hls.Rendition) (start media.Position, length time.Duration) {
+	t.Helper()
+	var decoder hlstest.Decoder
+	entries := recording.Playlist(r, true).Entries
+	for _, entry := range entries {
+		data, err := ReadFile(dir, game, entry.Name)
+		if err != nil {
+			t.Fatalf("%v has nothing after %v: %v", r, (entry.Start - noon).Duration(), err)
+		}
+		if r.IsVideo() && !strings.HasPrefix(entry.Name, "still") {
+			decoder.Play(t, data)
+		}
+		for _, sample := range hlstest.Samples(t, data) {
+			length += map[bool]time.Duration{true: media.Position(sample.Duration).Duration(), false: 20 * time.Millisecond}[r.IsVideo()]
+		}
+	}
+	return entries[0].Start, length
+}
+
+func TestAllRenditionsOfAReplayBeginTogetherAndPlayAsLong(t *testing.T) {
+	for name, frames := range map[string][][]*media.Frame{
+		"audio begins late":         {trackOf(1, 0, 0, 20), trackOf(1, media.Audio, 1.5, 20)},
+		"video begins late":         {trackOf(1, 0, 1.5, 20), trackOf(1, media.Audio, 0, 20)},
+		"video begins very late":    {trackOf(1, 0, 9, 20), trackOf(1, media.Audio, 0, 20)},
+		"first sender has no audio": {trackOf(1, 0, 0, 10), trackOf(2, 0, 11, 21), trackOf(2, media.Audio, 11, 21)},
+		"first take has no video":   {trackOf(1, media.Audio, 0, 1), trackOf(1, 0, 15, 34.1), trackOf(1, media.Audio, 15, 34.1)},
+		"last take has no video":    {trackOf(1, 0, 0, 17), trackOf(1, media.Audio, 0, 17), trackOf(2, media.Audio, 18, 21.1)},
+		"audio pauses":              {trackOf(1, 0, 0.4, 20.4), trackOf(1, media.Audio, 0.4, 5), trackOf(1, media.Audio, 12, 16)},
+		"sender pauses":             {trackOf(1, 0, 0, 11), trackOf(1, media.Audio, 0, 11), trackOf(1, 0, 36, 45), trackOf(1, media.Audio, 36, 45)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const near = 150 * time.Millisecond
+			dir := t.TempDir()
+			record(t, dir, packaged(frames...))
+			whole := testkit.Must(Read(dir, game))
+			for _, recording := range []*Recording{whole, whole.Between(hls.Time(noon).Add(14200*time.Millisecond), time.Time{})} {
+				videoStart, video := played(t, dir, recording, 0)
+				audioStart, audio := played(t, dir, recording, hls.Opus)
+				var parts fmp4.Parts
+				var exported time.Duration
+				testkit.Must(0, parts.Unmarshal(fragmentsOf(t, recording)))
+				for _, part := range parts {
+					exported += time.Duration((part.Tracks[0].ID-1)*len(part.Tracks[0].Samples)) * 20 * time.Millisecond
+				}
+				if videoStart != audioStart || (video-audio).Abs() > near || (video-exported).Abs() > near || recording == whole && (video-20*time.Second).Abs() > near {
+					t.Errorf("%v of audio begin %v after %v of video, and the export has %v of audio", audio, (audioStart - videoStart).Duration(), video, exported)
+				}
+			}
+		})
+	}
+}
+
+func TestAGrowingReplayGoesOnWhenALayerStopsAndChangesNoEntry(t *testing.T) {
+	t.Parallel()
+	for seed := range testkit.Seeds(uint64(40)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
+			upTo := func(seconds int) float64 { return float64(random.IntN(10*seconds)) / 10 }
+			phase, stop := upTo(2), 16+upTo(4)
+			f := testkit.Must(openFolder(dir, game, noSync))
+			var listed [hls.Renditions][]hls.Entry
+			look := func(ended bool) *Recording {
+				recording := testkit.Must(Read(dir, game))
+				for r := range hls.Renditions {
+					now := recording.Playlist(r, ended).Entries
+					if n := len(listed[r]); n > len(now) || n > 0 && !reflect.DeepEqual(now[:n], listed[r]) {
+						t.Fatalf("%v has changed from\n%+v\nto\n%+v", r, listed[r][n-1], now[min(n-1, len(now)):])
+					}
+					listed[r] = now
+				}
+				return recording
+			}
+			for _, s := range packaged(trackOf(1, 0, phase, 50), trackOf(1, media.Audio, phase+upTo(2), 50),
+				trackOf(1, 1, phase+float64(seed%2)*upTo(12), stop), trackOf(1, 1, stop+0.5+upTo(40), 50)) {
+				testkit.Must(0, f.store(s))
+				if look(false); len(listed[0])-len(listed[1]) > 6 {
+					t.Fatalf("the layer that has stopped has %d entries, and the other %d", len(listed[1]), len(listed[0]))
+				}
+			}
+			if _, length := played(t, dir, look(true), 1); length.Seconds() < 49.7-phase || length.Seconds() > 50.3-phase {
+				t.Errorf("the layer plays for %v", length)
+			}
+		})
+	}
+}
+
+func TestALayerKeepsItsNumbersWhenItsOwnSegmentsHaveExpired(t *testing.T) {
+	dir, segments := t.TempDir(), packaged(trackOf(1, 0, 0, 8), trackOf(1, 1, 0, 8), trackOf(1, media.Audio, 0, 8), trackOf(2, 0, 10, 40))
+	record(t, dir, segments)
+	f, numbers := testkit.Must(openFolder(dir, game, noSync)), map[string][2]int{}
+	for _, s := range segments {
+		testkit.Must(0, os.Chtimes(filepath.Join(f.path, s.Name), time.Time{}, hls.Time(s.End)))
+	}
+	for limit := noon; limit < noon+28*media.Second; limit += media.Second {
+		testkit.Must(0, f.expire(hls.Time(limit), true))
+		for _, r := range []hls.Rendition{1, hls.Opus} {
+			whole := testkit.Must(Read(dir, game))
+			served := whole.Playlist(r, true)
+			served.Slide(whole.NumberingOf(whole, r))
+			for name, number := range numbersOf(served.Text(ownName)) {
+				if before, known := numbers[name]; known && before != number {
+					t.Fatalf("in %v, %s had the numbers %v, and now has %v", r, name, before, number)
+				}
+				numbers[name] = number
+			}
+		}
+	}
+}
