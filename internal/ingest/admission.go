@@ -73,7 +73,7 @@ func (f *feeds) claim(ctx context.Context, e *encoder) error {
 		if holder == nil {
 			return err
 		}
-		wait := goneAfter - holder.silence()
+		wait := goneAfter - holder.absence()
 		if wait <= 0 {
 			holder.end(errReplaced)
 			wait = handshakeTimeout

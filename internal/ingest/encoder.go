@@ -36,6 +36,7 @@ type encoder struct {
 	end      context.CancelCauseFunc
 	released chan struct{} // closed once its slot is free
 	heardAt  atomic.Int64  // a mono.Time: when it was admitted, or its latest packet came
+	buffered atomic.Value  // its source, if that is a feed.Buffered
 	counts   feedCounts
 }
 
@@ -50,6 +51,14 @@ func (e *encoder) slot() slot { return slot{e.stream, e.priority} }
 
 func (e *encoder) silence() time.Duration { return mono.Now().Sub(mono.Time(e.heardAt.Load())) }
 
+// absence returns how long nothing has arrived on the connection.
+func (e *encoder) absence() time.Duration {
+	if source, ok := e.buffered.Load().(feed.Buffered); ok {
+		return source.Silence()
+	}
+	return e.silence()
+}
+
 // run accepts the call and publishes its feed. It returns the reason for the end, once the sessions have been closed.
 // A session's tracks and clock are fixed, so a feed that changes either is published afresh.
 func (e *encoder) run(call feed.Call, doors doors, tools tools, log *slog.Logger) (cause error) {
@@ -57,6 +66,9 @@ func (e *encoder) run(call feed.Call, doors doors, tools tools, log *slog.Logger
 	source, err := call.Accept()
 	if err != nil {
 		return err
+	}
+	if buffered, ok := source.(feed.Buffered); ok {
+		e.buffered.Store(buffered)
 	}
 	defer context.AfterFunc(e.life, call.Interrupt)()
 	watchdog := time.AfterFunc(stallTimeout+maxSRTLatency, func() { e.end(errStalled) })

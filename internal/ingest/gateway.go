@@ -128,6 +128,7 @@ func (g *Gateway) listenSRT(config Config) error {
 		return fmt.Errorf("--srt: %w", err)
 	}
 	listener.PicturesProved = config.Ladder == nil
+	listener.Refused = func(err error) { g.logRefusal(g.log, err) }
 	g.urls = append(g.urls, "srt://"+listener.Addr().String())
 	g.acceptAll(listener.Close, func() (net.Addr, handshake, error) {
 		from, answer, err := listener.Next()

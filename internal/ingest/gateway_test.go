@@ -11,11 +11,14 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/client/publish"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ingest/feed"
 )
@@ -48,13 +51,19 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 	switch {
 	case r.URL.Host == "stale":
 		signal.Refuse(signal.Unavailable, "cannot check").Write(answer)
+	case !strings.HasPrefix(r.URL.Path, "/whip/"):
+		signal.Refuse(signal.NotFound, "no such path").Write(answer)
 	case r.Header.Get("Authorization") != "Bearer good":
 		signal.Refuse(signal.Unauthorized, "no").Write(answer)
 	case strings.HasSuffix(r.URL.Path, ".fr"):
 		signal.Refuse(signal.Forbidden, "no").Write(answer)
 	case r.Method == http.MethodPost:
 		w.offers[r.URL.Path+" "+r.URL.Query().Get("label")] = r.URL.Query()
-		signal.Refuse(signal.Unavailable, "no origin").Write(answer)
+		if strings.HasSuffix(r.URL.Path, "/burst") {
+			signal.Refuse(signal.TooLarge, "too fast").Write(answer)
+		} else {
+			signal.Refuse(signal.Unavailable, "no origin").Write(answer)
+		}
 	default:
 		answer.Header().Set("Spillway-Origins", w.origins)
 	}
@@ -229,4 +238,47 @@ func TestTheOriginMustProvePicturesWhoseEndsAreInferred(t *testing.T) {
 			}
 		})
 	}
+}
+
+// delayed is a caller whose packets arrive, and are held back for a long latency.
+type delayed struct{ *caller }
+
+func (d delayed) Accept() (feed.Source, error) { return d, nil }
+func (delayed) Silence() time.Duration         { return 0 }
+
+func TestAnEncoderKeepsItsPlaceWhileItsPacketsAreInTheBuffer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, Config{Doors: []string{"http://door"}, MaxFeeds: 2})
+		holder := &caller{address: "cup/game?token=good", tracks: []feed.Track{{Codec: feed.Opus}}, interrupted: make(chan struct{}), ended: make(chan *signal.Refusal, 1)}
+		stallsAt(-1)(holder)
+		w.running.Go(func() { w.serve(w.log, func(context.Context) (feed.Call, error) { return delayed{holder}, nil }) })
+		holder.want(t, time.Second, "")
+		w.call(holder.address).want(t, 2*time.Second, "another encoder is sending")
+	})
+}
+
+func TestASessionThatBrokeALimitIsOpenedAgainWhileTheOtherLives(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, Config{Doors: []string{"http://door"}})
+		out := &output{address: testkit.Must(parseAddress("cup/burst?token=good", w.defaults)), doors: w.doors, audio: true, log: w.log, open: new(atomic.Int64)}
+		out.set(first, new(publish.Publisher))
+		go out.publish(t.Context(), second, func() {})
+		time.Sleep(10 * time.Second)
+		w.takeOffers()
+		if time.Sleep(5 * time.Second); len(w.takeOffers()) == 0 {
+			t.Error("it has been given up")
+		}
+	})
+}
+
+func TestALargeOpusPacketEndsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, Config{Doors: []string{"http://door"}, MaxFeeds: 2})
+		w.call("cup/split?token=good", edits(func(p *feed.Packet) { p.Data = append([]byte{0xf5}, make([]byte, 1400)...) })).want(t, time.Minute, "")
+		w.call("cup/dropped?token=good", edits(func(p *feed.Packet) {
+			if p.DTS == time.Second {
+				p.Data = make([]byte, 1200)
+			}
+		})).want(t, time.Minute, "")
+	})
 }

@@ -62,10 +62,10 @@ func (g *Gateway) monitor() http.Handler {
 	return mux
 }
 
-// reachesDoor reports whether a front door would judge an encoder's token now. The gateway has none of its own, so a refusal shows that.
+// reachesDoor reports whether a front door would judge an encoder's token now. The gateway has none of its own, so a door that does asks for one.
 func (g *Gateway) reachesDoor() bool {
 	_, err := g.doors.check(g.life, media.StreamID{Broadcast: "probe", Stream: "probe"}, "")
-	return err == nil || refusalOf(err).Reason != signal.Unavailable
+	return err == nil || refusalOf(err).Reason == signal.Unauthorized
 }
 
 func writeState(w http.ResponseWriter, code int, state string) {

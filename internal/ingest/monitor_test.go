@@ -22,7 +22,7 @@ func get(handler http.Handler, path string) *httptest.ResponseRecorder {
 }
 
 func TestAGatewayIsReadyWhileADoorCanJudgeTokens(t *testing.T) {
-	for doors, want := range map[string]int{"http://dead http://door": http.StatusOK, "http://dead http://stale": http.StatusServiceUnavailable} {
+	for doors, want := range map[string]int{"http://dead http://door": http.StatusOK, "http://dead http://stale": http.StatusServiceUnavailable, "http://door/live": http.StatusServiceUnavailable} {
 		synctest.Test(t, func(t *testing.T) {
 			monitor := newWorld(t, Config{Doors: strings.Fields(doors)}).monitor()
 			if ready, healthy := get(monitor, "/readyz").Code, get(monitor, "/healthz").Code; ready != want || healthy != http.StatusOK {

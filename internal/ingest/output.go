@@ -17,6 +17,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/client/publish"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media"
 )
@@ -107,7 +108,31 @@ func (o *output) awaitSecondOrigin(ctx context.Context) bool {
 }
 
 // publish keeps one session open until the context ends, or the fleet refuses it for good.
+// A session that has broken a limit is opened again while the other lives, which shows that the feed is within the limits by now.
 func (o *output) publish(ctx context.Context, r role, connected func()) {
+	for {
+		anyLeft, err := o.runPublisher(ctx, r, connected)
+		switch {
+		case ctx.Err() != nil:
+			return
+		case !anyLeft:
+			o.fail(err)
+			return
+		case err == nil || refusalOf(err).Reason != signal.TooLarge:
+			o.log.Error("a session cannot be opened again, so the stream now depends on one origin", "session", r.String(), "error", err)
+			return
+		}
+		o.log.Warn("a session has broken a limit, and will be opened again", "session", r.String(), "error", err)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(originPoll):
+		}
+	}
+}
+
+// runPublisher returns once a role's publisher has stopped, and reports whether the other role has one.
+func (o *output) runPublisher(ctx context.Context, r role, connected func()) (anyLeft bool, _ error) {
 	config, log := o.config(r), &sessionLog{log: o.log.With("session", r.String()), losses: rate.NewLimiter(rate.Every(warningInterval), 3), count: o.open}
 	config.Observer = log
 	defer log.become(sessionEnded)
@@ -122,13 +147,7 @@ func (o *output) publish(ctx context.Context, r role, connected func()) {
 		}
 		err = publisher.Err()
 	}
-	switch anyLeft := o.set(r, nil); {
-	case ctx.Err() != nil:
-	case anyLeft:
-		o.log.Error("a session cannot be opened again, so the stream now depends on one origin", "session", r.String(), "error", err)
-	default:
-		o.fail(err)
-	}
+	return o.set(r, nil), err
 }
 
 // hangUp tells the origin whether the stream has ended on purpose, since any other end should raise an alert.

@@ -14,12 +14,15 @@ import (
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/ingest/ffmpeg"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/opus"
 )
 
 // warningInterval is the least time between two lines of the log about the same lasting trouble.
 const warningInterval = 30 * time.Second
 
-var errHugeOpus = signal.Refuse(signal.TooLarge, "an Opus packet is over %d bytes: lower the audio bitrate, or set its frames to 20 ms", media.MaxPayload)
+var errHugeOpus = signal.Refuse(signal.TooLarge, "an Opus frame is over %d bytes: lower the audio bitrate, or set its frames to 20 ms", media.MaxPayload)
+
+var errNoEntryPoint = signal.Refuse(signal.UnsupportedCodec, "the video has had no keyframe to begin at for %v: set a keyframe every 2 s", keyframeTimeout)
 
 // sink takes one track's packets. An error ends the feed.
 type sink func(feed.Packet) error
@@ -157,7 +160,9 @@ func (p *pipeline) convert(track feed.Track, job ffmpeg.Job, out *output, sinks 
 	}, out.log.With("converting", track.Codec))
 	p.converters = append(p.converters, converter)
 	p.routes[track.ID] = &route{sink: func(packet feed.Packet) error {
-		converter.Write(packet)
+		if converter.Write(packet); converter.Stranded() > keyframeTimeout {
+			return errNoEntryPoint
+		}
 		return nil
 	}}
 }
@@ -181,13 +186,21 @@ func videoSink(out *output) sink {
 // audioSink adds audio to an output that has not started.
 func audioSink(out *output) sink {
 	var clock audioClock
+	warnings := rate.Sometimes{Interval: warningInterval}
 	out.audio = true
 	return func(packet feed.Packet) error {
-		if len(packet.Data) > media.MaxPayload {
-			return errHugeOpus
-		}
-		if at, keep := clock.stamp(packet.PTS, feed.OpusDuration(packet.Data), packet.AfterLoss); keep {
-			out.writeAudio(at, packet.Data)
+		pts := packet.PTS
+		for _, part := range opus.Fit(packet.Data, media.MaxPayload) {
+			length, fits := feed.OpusDuration(part), len(part) <= media.MaxPayload
+			if !fits && !clock.started { // later, the stream is on air, and better off without this frame than ended
+				return errHugeOpus
+			}
+			if at, keep := clock.stamp(pts, length, packet.AfterLoss); !fits {
+				warnings.Do(func() { out.log.Warn("some audio is dropped", "because", errHugeOpus) })
+			} else if keep {
+				out.writeAudio(at, part)
+			}
+			pts += length
 		}
 		return nil
 	}

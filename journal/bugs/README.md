@@ -439,6 +439,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An end had a false reason or time, or came while the audio played](webhook-end-was-false.md)
 - [A dead idle origin delayed the webhook of an end](dead-idle-origin-delayed-an-end.md)
 - [A second origin's webhooks fell further and further behind](second-origins-webhooks-fell-behind.md)
+- [An SRT encoder's silence was measured after the buffer](srt-silence-measured-after-the-buffer.md)
+- [One message or one track ended a whole feed](one-message-ended-a-feed.md)
+- [Two common forms of AAC went on air silent](common-aac-was-silent.md)
+- [A ladder's ffmpeg was killed before an intra refresh could finish](ladder-killed-during-a-refresh.md)
+- [A ladder kept the size and frame rate of its first pictures](ladder-kept-its-first-format.md)
+- [A burst cost a feed its standby for good](gateway-gave-up-its-standby.md)
+- [The gateway's readiness and refusals hid their causes](gateway-misreported-refusals.md)
 - [An unwatched stream whose video has not started can be listed first](unwatched-stream-without-video-listed-first.md)
 - [`up` left files behind and ignored the log flags](up-leftovers.md)
 - [`up` waited for a node that had ended](up-waits-for-an-ended-node.md)

@@ -15,21 +15,10 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | crowd-8 | The senders of a drained origin run into the doors' limit on publications, and are off the air for up to 7 s |
 | crowd-3 | An edge that sends 55% of its stated rate answers `full` to every viewer of a thin stream |
 | crowd-6 | At 1,600 HLS viewers on HTTP/2, a packager keeps breaking its earlier viewers' connections in the middle of requests, and refuses nobody |
-| gateway-3 | With `--ladder`, one SRT loss ends the video of an intra-refresh feed |
-| gateway-4 | Two SRT encoders keep displacing each other, and neither gets on air |
-| gateway-5 | A ladder's layer runs at 12 times its limit once the frame rate rises |
 | gateway-6 | `--ladder` drops all of CC3 and delays CC1 at 59.94 frames a second |
-| gateway-8 | AAC in 5.1(side), quad or 2.1 by RTMP goes on air without audio |
-| gateway-9 | AAC in LATM by SRT goes on air without audio |
-| gateway-10 | ffmpeg cannot send RTMP through `-f tee` or `-f fifo` |
-| gateway-17 | A restarted SRT encoder is refused as a second encoder |
-| gateway-13 | A ladder stretches a source that changes its shape |
 | gateway-14 | The player shows XDS and the text service as captions |
-| gateway-11 | A commentary that cannot be taken ends the whole RTMP feed |
 | gateway-21 | A ladder holds three pictures back, which is 3 s for slides |
 | gateway-16 | SRT frames of 1.5 MB or more are lost, where the limit is 2.3 MB |
-| gateway-18 | `/readyz` is 200 at a gateway that can check no token |
-| gateway-19 | An SRT caller with `tlpktdrop=0` is refused without a line in the log |
 | history-10 | N11 |
 | history-11 | N12 |
 | history-12 | N13 |
@@ -41,7 +30,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | history-19 | N34 |
 | leads-14 | After a sender's break of about 2 s, some stock hls.js players freeze for 13 to 25 s. |
 | leads-16 | A draining node takes a new ffmpeg sender and then closes it, so its stream is off the air. |
-| leads-17 | One large Opus packet ends a gateway's whole feed, with its video. |
 | leads-18 | The shipped Varnish rules refuse a good Bearer token. |
 | night-3 | After a finished rolling restart, one edge's death ends stock viewers that `status` calls covered |
 | packager-5 | Stock HLS players freeze when a standby has fewer layers, or a layer or the audio stops |
@@ -51,8 +39,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | packager-17 | The Varnish rules refuse replays while no origin runs |
 | packager-19 | A packager that is back at its address can still cause 404 (close to N67) |
 | state-24 | Step 2 of rotating the secret stops a stock hls.js player for good. |
-| connect-2 | A burst over 50 Mbit/s costs a feed its standby for good, and a stale 413 later blocks its failover |
-| connect-3 | Plain RTMP at the RTMPS port counts as `unavailable`, and no setting is named |
 | tools-6 | Step 3 of a rotation voids the tickets of viewers who have no old token |
 | tools-7 | The rolling restart that is advised after step 3 drops our own clients |
 | web-2 | "The broadcast is full" for 40 s, with empty thumbnails. The ended stream's last frame reappears every 10 s. `?streams=late,game` never plays while `late` is not live, and a browser without WebRTC stays on "Reconnecting" |
@@ -63,19 +49,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | web-10 | The bar is 473 px wide. Statistics and Full screen are off the screen |
 | web-11 | Nothing until a reload |
 | web-18 | The largest one's chart; "No broadcast matches" |
-
-## connect-2
-
-- Trigger: an RTMP feed runs at 60 Mbit/s for 7 s, and then at 0.1. 33 s later the origin on air is killed. The control's burst is 29 Mbit/s.
-- Got: one session is closed with 413, as EN21 says, and never opened again, while the feed goes on. At the kill the healthy origin answers the other session with
-  the old 413. There was no video in the 10 s that were watched, and the feed was not ended in that time. The control froze for 1.7 s.
-- Cause: `output.publish` in `internal/ingest/output.go` gives a role up at any final refusal. `endings.take` at the origin keeps its 413 for the next offer, which `isFinal` believes.
-- Fix: retry a refused role while the feed lives, or end the feed.
-
-## connect-3
-
-- Got: `refusals_total{reason="unavailable"}` rises while the doors are healthy, and the log has only Go's TLS error. The opposite mistake gets `bad-request` and advice.
-- Cause: `rtmp.Answer` returns `guard.err` raw, and `refusalOf` makes that `unavailable`.
 
 ## tools-6
 

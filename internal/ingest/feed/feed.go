@@ -85,6 +85,12 @@ type Source interface {
 	Tracks() []Track
 }
 
+// Buffered is a Source that holds what arrives back for a time. Its packets do not show whether the encoder is sending now.
+type Buffered interface {
+	// Silence returns how long nothing has arrived. Any goroutine may call it.
+	Silence() time.Duration
+}
+
 // Call is a connection whose encoder has said where it wants to publish, and waits for an answer.
 type Call interface {
 	// Address returns BROADCAST/STREAM and whatever followed it. That includes the token, so it must never be logged.

@@ -29,6 +29,7 @@ type child struct {
 	queue   chan feed.Packet
 	shift   time.Duration // from the feed's clock to the child's
 	reached atomic.Int64  // the PTS of the first output's latest packet, on the feed's clock
+	yielded atomic.Bool   // there has been such a packet
 	kill    context.CancelFunc
 	exited  chan struct{} // closed once it has gone and emits nothing more
 	err     error         // why; set before exited is closed
@@ -95,6 +96,7 @@ func (c *child) readOutput(source feed.Source, output int, emit func(int, feed.P
 		packet.PTS, packet.DTS = packet.PTS-c.shift, packet.DTS-c.shift
 		if output == 0 {
 			c.reached.Store(int64(packet.PTS))
+			c.yielded.Store(true)
 		}
 		emit(output, packet)
 	}

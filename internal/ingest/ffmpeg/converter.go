@@ -13,6 +13,8 @@ const (
 	// That is more than any decoder holds back.
 	maxDelay    = 2 * time.Second
 	heldPackets = 24
+	// maxVideoStart takes the place of maxDelay until a child's first picture. With intra refresh, that takes a whole period of the refresh.
+	maxVideoStart = 15 * time.Second
 	// maxGap is the longest gap in a track that a child is asked to bridge. It would fill a longer one with a burst of stale silence.
 	maxGap = 2 * time.Second
 
@@ -33,6 +35,8 @@ type Converter struct {
 	child     *child // nil between two
 	startedAt time.Time
 	lastDTS   time.Duration
+	enteredAt time.Time // when a child last ran, or could have begun
+	format    sourceFormat
 	probe     probe
 
 	pause     time.Duration // after the next failure
@@ -54,14 +58,19 @@ func NewConverter(program Program, job Job, emit func(output int, packet feed.Pa
 // Write takes the track's next packet. It never waits for ffmpeg to read.
 func (c *Converter) Write(packet feed.Packet) {
 	now := time.Now()
-	if c.job.survivesLoss && packet.DTS-c.lastDTS > maxGap || !c.job.survivesLoss && packet.AfterLoss {
+	isVideo := c.job.video != ""
+	if isVideo && (packet.AfterLoss || c.child != nil && c.format.changesAt(c.job.video, packet)) || !isVideo && packet.DTS-c.lastDTS > maxGap {
 		c.Close()
 	}
 	c.lastDTS = packet.DTS
 	if c.child != nil {
 		c.supervise(now, packet)
 	}
-	if c.child == nil && !now.Before(c.restUntil) && c.job.startsAt(packet) {
+	usable := c.child != nil || !isVideo || feed.IsEntryPoint(c.job.video, packet.Data)
+	if usable || c.enteredAt.IsZero() {
+		c.enteredAt = now
+	}
+	if c.child == nil && !now.Before(c.restUntil) && usable {
 		c.start(now, packet)
 	}
 	if c.child != nil {
@@ -69,7 +78,12 @@ func (c *Converter) Write(packet feed.Packet) {
 	}
 }
 
+// Stranded returns how long the video has had no picture at which a child could begin.
+func (c *Converter) Stranded() time.Duration { return time.Since(c.enteredAt) }
+
 func (c *Converter) start(now time.Time, first feed.Packet) {
+	c.format = sourceFormat{}
+	c.format.changesAt(c.job.video, first)
 	var err error
 	c.startedAt, c.probe = now, probe{pts: first.PTS, sentAt: now}
 	if c.child, err = startChild(c.program, c.job, first.DTS, c.emit); err != nil {
@@ -89,6 +103,7 @@ func (c *Converter) supervise(now time.Time, next feed.Packet) {
 		c.fail(now, errBehind)
 	case time.Duration(c.child.reached.Load()) >= c.probe.pts:
 		c.probe = probe{pts: next.PTS, sentAt: now}
+	case c.job.video != "" && !c.child.yielded.Load() && len(c.child.queue) <= heldPackets && now.Sub(c.startedAt) < maxVideoStart:
 	case c.probe.followers > heldPackets && now.Sub(c.probe.sentAt) > maxDelay:
 		c.fail(now, errBehind)
 	}

@@ -52,10 +52,8 @@ type Job struct {
 	outputs []string // and those of each output
 	// newWriter returns a function that writes packets to ffmpeg in the input's format.
 	newWriter func(io.Writer) func(feed.Packet) error
-	// startsAt reports whether ffmpeg can begin with a packet.
-	startsAt func(feed.Packet) bool
-	// survivesLoss says that ffmpeg makes nothing faulty of the packets after a loss.
-	survivesLoss bool
+	// video is the input's codec, or empty for audio. ffmpeg can begin with any packet of audio, and makes nothing faulty of those after a loss.
+	video feed.Codec
 }
 
 func (j Job) arguments() []string {
@@ -71,6 +69,9 @@ func (j Job) arguments() []string {
 func ToOpus(codec feed.Codec) (Job, bool) {
 	// At a constant bitrate no packet is so small that the muxer would hold it back for the next.
 	job := audioJob(codec, "-c:a libopus -b:a 96k -vbr off -frame_duration 20")
+	if codec == feed.AACLATM { // the shortest probe takes it for MP3, or for no audio
+		job.input += " -probesize 1000 -c:a aac_latm"
+	}
 	return job, slices.Contains([]feed.Codec{feed.AAC, feed.AACLATM, feed.MPEGAudio, feed.AC3, feed.EAC3}, codec)
 }
 
@@ -83,10 +84,8 @@ func audioJob(from feed.Codec, encoder string) Job {
 		// The resampler makes the count of samples follow the timestamps. It ignores 10 ms, which covers their rounding,
 		// stretches by up to 100 samples a second for a sample clock that drifts, and fills gaps of over 100 ms with silence.
 		// Without flags=res it would start afresh, with a step in its timestamps, when it first stretches.
-		filters:      "-filter_threads 1 -af aresample=48000:flags=res:async=100:min_comp=0.01:min_hard_comp=0.1",
-		outputs:      []string{"-ac 2 " + encoder},
-		newWriter:    func(w io.Writer) func(feed.Packet) error { return mpegts.NewAudioWriter(w, from).Write },
-		startsAt:     func(feed.Packet) bool { return true },
-		survivesLoss: true,
+		filters:   "-filter_threads 1 -af aresample=48000:flags=res:async=100:min_comp=0.01:min_hard_comp=0.1",
+		outputs:   []string{"-ac 2 " + encoder},
+		newWriter: func(w io.Writer) func(feed.Packet) error { return mpegts.NewAudioWriter(w, from).Write },
 	}
 }

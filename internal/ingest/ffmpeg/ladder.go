@@ -55,7 +55,7 @@ func (l Ladder) From(codec feed.Codec) (Job, bool) {
 		// The rate control needs the frame rate, which ffmpeg learns from the first pictures. Each decoder thread after the first adds a frame of delay.
 		input:     "-analyzeduration 300000 -fpsprobesize 6 -threads 3 -flags -output_corrupt -f ivf " + decoder.options,
 		newWriter: func(w io.Writer) func(feed.Packet) error { return newIVFWriter(w, decoder.fourCC) },
-		startsAt:  func(p feed.Packet) bool { return feed.IsEntryPoint(codec, p.Data) },
+		video:     codec,
 	}
 	var split, scales string
 	for i, rung := range l {

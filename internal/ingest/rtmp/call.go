@@ -4,6 +4,8 @@ package rtmp
 
 import (
 	"context"
+	"crypto/tls"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
@@ -49,6 +51,8 @@ func Answer(ctx context.Context, conn net.Conn) (answered feed.Call, _ error) {
 	switch {
 	case !keep():
 		return nil, context.Cause(ctx)
+	case errors.As(c.guard.err, new(tls.RecordHeaderError)):
+		return nil, malformed("the caller does not speak TLS, and this port takes rtmps://, not rtmp://")
 	case c.guard.err != nil:
 		return nil, c.guard.err
 	case err != nil:
@@ -67,7 +71,7 @@ func (c *call) Accept() (feed.Source, error) {
 	if err := errors.Join(c.conn.SetDeadline(time.Now().Add(lingerTime)), c.server.AcceptAction(), c.conn.SetDeadline(time.Time{})); err != nil {
 		return nil, err
 	}
-	return newSource(c.read), nil
+	return newSource(c.read, c.guard), nil
 }
 
 // read returns the next message that the library can read.
@@ -81,6 +85,9 @@ func (c *call) read() (message.Message, error) {
 		case errors.As(err, new(*net.OpError)): // in writing an acknowledgement
 			return nil, err
 		case !c.guard.latest.dispensable():
+			if header, _ := c.guard.latest.audioStart(); len(header) == multitrackAudioBytes && header[1]>>4 == 0 && c.guard.latest.left == 0 {
+				return &unreadableAudio{fourCC: message.FourCC(binary.BigEndian.Uint32(header[2:])), number: header[6]}, nil
+			}
 			return nil, malformed("an RTMP message cannot be read (%v): send H.264 with AAC or Opus", err)
 		}
 	}

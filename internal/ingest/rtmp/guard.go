@@ -27,6 +27,9 @@ const (
 	// maxOpenBytes bounds the unfinished messages of all chunk streams together.
 	maxOpenBytes = 2 * feed.MaxFrameBytes
 
+	// startBytes holds a tag header and an audio sequence header.
+	startBytes = 64
+
 	readBufferBytes = 32 << 10
 )
 
@@ -53,9 +56,9 @@ type guard struct {
 // chunkStream is what a chunk's header may leave out, since the one before with the same id has said it.
 type chunkStream struct {
 	kind         message.Type
-	firstByte    byte // of the latest message
-	length, left int  // of the latest message
-	extended     bool // its chunks have an extended timestamp
+	start        []byte // of the latest message: as much as its first chunk has, up to startBytes
+	length, left int    // of the latest message
+	extended     bool   // its chunks have an extended timestamp
 }
 
 func newGuard(conn io.Reader) *guard {
@@ -116,7 +119,7 @@ func (g *guard) checkChunk() error {
 		g.openBytes -= s.length
 	}
 	if begins {
-		start, err := g.in.Peek(size + min(body, 4))
+		start, err := g.in.Peek(size + min(body, startBytes))
 		if err != nil {
 			return err
 		}
@@ -156,11 +159,9 @@ func (g *guard) readHeader() (s *chunkStream, size int, err error) {
 	return s, size, nil
 }
 
-// begin takes the first four bytes of a message, and follows the two kinds that change how later chunks are read.
+// begin takes the start of a message, and follows the two kinds that change how later chunks are read.
 func (g *guard) begin(s *chunkStream, start []byte) error {
-	if s.firstByte = 0; len(start) > 0 {
-		s.firstByte = start[0]
-	}
+	s.start = append(s.start[:0], start...)
 	if len(start) < 4 {
 		return nil
 	}
@@ -177,19 +178,44 @@ func (g *guard) begin(s *chunkStream, start []byte) error {
 }
 
 // dispensable reports whether the stream's latest message is whole, and the feed is as good without it.
-// The library fails on many such messages, such as AMF3 data, colour metadata, and the empty sequence header with which ffmpeg opens AV1.
+// The library fails on many such messages, such as AMF3 data, colour metadata, and the empty sequence header that ffmpeg sends while it lacks the real one.
 func (s *chunkStream) dispensable() bool {
-	const enhancedTypeMask, enhancedStart, enhancedMetadata, enhancedHeaderBytes = 0x8f, 0x80, 0x84, 5
+	const enhancedTypeMask, enhancedStart, enhancedMetadata, tagHeaderBytes = 0x8f, 0x80, 0x84, 5
 	switch s.kind {
 	case message.TypeDataAMF0, message.TypeDataAMF3, message.TypeCommandAMF0, message.TypeCommandAMF3, message.TypeUserControl:
 		return s.left == 0
 	case message.TypeVideo:
-		kind := s.firstByte & enhancedTypeMask
-		return s.length == 0 || s.left == 0 && kind == enhancedMetadata || kind == enhancedStart && s.length == enhancedHeaderBytes
+		if len(s.start) == 0 {
+			return true
+		}
+		if s.start[0]&enhancedStart == 0 {
+			return legacyVideo[s.start[0]&0xf] != "" && s.length <= tagHeaderBytes
+		}
+		kind := s.start[0] & enhancedTypeMask
+		return s.left == 0 && kind == enhancedMetadata || kind == enhancedStart && s.length == tagHeaderBytes
 	case message.TypeAudio:
 		return s.length <= 2 // only a tag header
 	}
 	return false
+}
+
+// An audio tag header has these sizes. That of one of several tracks ends with its FourCC and its number.
+const legacyAudioBytes, enhancedAudioBytes, multitrackAudioBytes = 2, 5, 7
+
+// audioStart splits the start of the latest message, if that is audio.
+func (s *chunkStream) audioStart() (header, payload []byte) {
+	const enhancedAudio, multitrack = 0x90, 0x95
+	if s.kind != message.TypeAudio || len(s.start) == 0 {
+		return nil, nil
+	}
+	size := legacyAudioBytes
+	if s.start[0] == multitrack {
+		size = multitrackAudioBytes
+	} else if s.start[0]&0xf0 == enhancedAudio {
+		size = enhancedAudioBytes
+	}
+	size = min(size, len(s.start))
+	return s.start[:size], s.start[size:]
 }
 
 func uint24(b []byte) int { return int(b[0])<<16 | int(b[1])<<8 | int(b[2]) }

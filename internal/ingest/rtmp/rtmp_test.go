@@ -3,6 +3,7 @@ package rtmp
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -187,4 +188,37 @@ func FuzzCall(f *testing.F) {
 			t.Errorf("%d bytes of input cost %d of memory", len(input), cost)
 		}
 	})
+}
+
+func TestAnEmptySequenceHeaderIsSkipped(t *testing.T) {
+	if _, packets, err := play(slices.Concat(opening, send(message.TypeVideo, 0, avcHeader[:5]), ordinary)); len(packets) != 3 {
+		t.Errorf("%d packets came, and then %v", len(packets), err)
+	}
+}
+
+func TestACommentaryThatCannotBeTakenIsListedAndEndsNothing(t *testing.T) {
+	const surround = "\x95\x00Opus\x01OpusHead\x01\x06\x38\x01\x80\xbb\x00\x00\x00\x00\x01\x04\x02\x00\x04\x01\x02\x03\x05"
+	for want, bodies := range map[string][2]string{"multichannel": {surround, "\x95\x01Opus\x01\xfc"}, "ec-3": {"\x95\x00ec-3\x01", "\x95\x01ec-3\x01\x0b\x77"}} {
+		first := slices.Concat(send(message.TypeAudio, 0, aacHeader), send(message.TypeAudio, 0, []byte(bodies[0])), send(message.TypeAudio, 0, []byte(bodies[1])))
+		tracks, packets, err := play(slices.Concat(opening, first, ordinary))
+		if len(packets) < 3 || len(tracks) != 3 || !strings.Contains(string(tracks[2].Codec), want) {
+			t.Errorf("%d packets came on %+v, and then %v", len(packets), tracks, err)
+		}
+	}
+}
+
+// The bytes are those of ffmpeg's FLV and ADTS muxers for four channels, but for the comment.
+func TestAACFramesCarryALayoutThatHasNoNumber(t *testing.T) {
+	const config, element = "\xaf\x00\x11\x80\x04\xc4\x04\x00\x21\x10\x04Lavc", "\xa0\x98\x80\x80\x04\x22\x00"
+	_, packets, err := play(slices.Concat(opening, send(message.TypeAudio, 0, []byte(config)), send(message.TypeAudio, 0, aacFrame), ordinary))
+	if len(packets) == 0 || string(packets[0].Data[7:]) != element+"\x21" {
+		t.Errorf("the packets are %v, and then came %v", packets, err)
+	}
+}
+
+func TestPlainRTMPAtTheSecurePortIsToldSo(t *testing.T) {
+	_, err := Answer(t.Context(), tls.Server(script{in: bytes.NewReader(opening)}, &tls.Config{MinVersion: tls.VersionTLS12}))
+	if !strings.Contains(err.Error(), "takes rtmps://") {
+		t.Error(err)
+	}
 }

@@ -1,8 +1,9 @@
 package rtmp
 
 import (
-	"cmp"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/message"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
 	"spillway.example/spillway/internal/ingest/feed"
 )
@@ -27,6 +29,7 @@ const (
 // source implements feed.Source on a connection's messages.
 type source struct {
 	next   func() (message.Message, error)
+	guard  *guard
 	tracks map[int]*track
 	list   []feed.Track
 
@@ -35,8 +38,15 @@ type source struct {
 	waitingBytes             int
 }
 
-func newSource(next func() (message.Message, error)) *source {
-	return &source{next: next, tracks: map[int]*track{}, awaitsVideo: true, awaitsAudio: true}
+// unreadableAudio stands for a message of one of several audio tracks, which the library cannot read.
+type unreadableAudio struct {
+	message.Message
+	fourCC message.FourCC
+	number uint8
+}
+
+func newSource(next func() (message.Message, error), guard *guard) *source {
+	return &source{next: next, guard: guard, tracks: map[int]*track{}, awaitsVideo: true, awaitsAudio: true}
 }
 
 func (s *source) Tracks() []feed.Track { return s.list }
@@ -86,14 +96,21 @@ func (s *source) take(number uint8, msg message.Message) error {
 
 	case *message.Audio:
 		t := s.track(audio, legacyAudio[m.Codec])
-		if t.aac = cmp.Or(m.AACConfig, t.aac); m.AU != nil {
+		if m.AACConfig != nil {
+			s.configureAAC(t, m.AACConfig)
+		}
+		if m.AU != nil {
 			return s.add(t, m.DTS, 0, m.AU)
 		}
 	case *message.AudioExSequenceStart:
-		if m.OpusConfig != nil && m.OpusConfig.ChannelCount > 2 {
-			return malformed("the feed has %s: set the encoder to stereo", feed.SurroundOpus)
+		t := s.track(audio, enhanced[m.FourCC])
+		if s.configureAAC(t, m.AACConfig); m.OpusConfig != nil && m.OpusConfig.ChannelCount > 2 {
+			s.listAs(t, feed.SurroundOpus)
+		} else {
+			s.listAs(t, t.sentAs)
 		}
-		s.track(audio, enhanced[m.FourCC]).aac = m.AACConfig
+	case *unreadableAudio:
+		s.listAs(s.track(firstAudioID+int(m.number), enhanced[m.fourCC]), feed.Codec(fmt.Sprintf("a form of %q that cannot be read", binary.BigEndian.AppendUint32(nil, uint32(m.fourCC)))))
 	case *message.AudioExCodedFrames:
 		return s.add(s.track(audio, enhanced[m.FourCC]), m.DTS, 0, m.Payload)
 
@@ -113,16 +130,28 @@ func (s *source) take(number uint8, msg message.Message) error {
 
 // track returns the track with an id. It begins a new one if there is none, or if the codec has changed.
 func (s *source) track(id int, codec feed.Codec) *track {
-	if t := s.tracks[id]; t != nil && t.Codec == codec {
+	if t := s.tracks[id]; t != nil && t.sentAs == codec {
 		return t
 	}
-	t := &track{Track: feed.Track{ID: id, Video: id < firstAudioID, Codec: codec}, lengthBytes: 4}
-	s.tracks[id], s.list = t, nil
+	t := &track{Track: feed.Track{ID: id, Video: id < firstAudioID}, sentAs: codec, lengthBytes: 4}
+	s.tracks[id] = t
+	s.listAs(t, codec)
+	s.awaitsVideo, s.awaitsAudio = s.awaitsVideo && !t.Video, s.awaitsAudio && t.Video
+	return t
+}
+
+// listAs sets the codec under which a track is listed. One that the gateway cannot take is refused later, and need not end the feed.
+func (s *source) listAs(t *track, codec feed.Codec) {
+	t.Codec, s.list = codec, nil
 	for _, id := range slices.Sorted(maps.Keys(s.tracks)) {
 		s.list = append(s.list, s.tracks[id].Track)
 	}
-	s.awaitsVideo, s.awaitsAudio = s.awaitsVideo && !t.Video, s.awaitsAudio && t.Video
-	return t
+}
+
+// configureAAC takes the sequence header that has just been read. The library drops its channel layout.
+func (s *source) configureAAC(t *track, config *mpeg4audio.AudioSpecificConfig) {
+	_, raw := s.guard.latest.audioStart()
+	t.aac, t.header = config, programConfig(raw)
 }
 
 func (s *source) add(t *track, dts, ptsOffset time.Duration, payload []byte) error {

@@ -29,8 +29,9 @@ var startCode = []byte{0, 0, 0, 1}
 // track holds what a sequence header says, and puts that back into the track's frames so that each can stand alone.
 type track struct {
 	feed.Track
+	sentAs      feed.Codec    // what its messages name, which is not the Track's codec if the gateway cannot take this form of it
 	sets        parameterSets // those in the video replace those of the sequence header
-	header      []byte        // the sets, to go before each keyframe
+	header      []byte        // the sets, to go before each keyframe; or AAC's channel layout, to go before each frame
 	lengthBytes int           // the size of the length before each NAL unit
 	aac         *mpeg4audio.AudioSpecificConfig
 	lost        bool // a message has been aborted since the last frame
@@ -83,7 +84,7 @@ func (t *track) unwrap(payload []byte) (packet feed.Packet, err error) {
 			err = t.takeSets(packet.Data)
 		}
 	case feed.AAC:
-		packet.Data, err = t.adts(payload)
+		packet.Data, err = t.adts(slices.Concat(t.header, payload))
 	}
 	if t.Video && feed.IsEntryPoint(t.Codec, packet.Data) {
 		packet.Data = slices.Concat(t.header, packet.Data)

@@ -8,16 +8,21 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	gosrt "github.com/datarhei/gosrt"
 	"github.com/datarhei/gosrt/packet"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/ingest/mpegts"
 )
+
+// arrivalPoll is well below the silence after which an encoder gives way to another.
+const arrivalPoll = 50 * time.Millisecond
 
 // rejections are the handshake's codes for our reasons. SRT carries no text.
 var rejections = map[signal.Reason]gosrt.RejectionReason{
@@ -31,6 +36,8 @@ type Listener struct {
 	gosrt.Listener
 	// PicturesProved says that an origin will prove each picture whole, so that their ends may be inferred sooner. Set it before Next.
 	PicturesProved bool
+	// Refused, if set before Next, hears of each caller that the library turns away by itself.
+	Refused func(error)
 
 	passphrase string
 }
@@ -43,11 +50,26 @@ func Listen(address, passphrase string, latency time.Duration) (*Listener, error
 	}
 	config := gosrt.DefaultConfig()
 	config.ReceiverLatency, config.ListenerControl = latency, exclusive
+	l := &Listener{passphrase: passphrase}
+	config.Logger = handshakeLog{gosrt.NewLogger(nil), l}
 	listener, err := gosrt.Listen("srt", address, config)
 	if err != nil {
 		return nil, err
 	}
-	return &Listener{Listener: listener, passphrase: passphrase}, nil
+	l.Listener = listener
+	return l, nil
+}
+
+// handshakeLog picks the library's refusals out of its log.
+type handshakeLog struct {
+	gosrt.Logger
+	listener *Listener
+}
+
+func (h handshakeLog) Print(topic string, _ uint32, _ int, message func() string) {
+	if topic == "handshake:recv:error" && h.listener.Refused != nil {
+		h.listener.Refused(signal.Refuse(signal.BadRequest, "the SRT handshake failed (%.200s): use SRT 1.4.1 or later in live mode, with tlpktdrop and nakreport on", message()))
+	}
 }
 
 // Next waits for a caller. The function that it returns checks the caller's passphrase and mode, and must be called.
@@ -75,7 +97,7 @@ func (l *Listener) answer(request gosrt.ConnRequest) (feed.Call, error) {
 		request.Reject(gosrt.REJX_BAD_MODE)
 		return nil, feed.ErrWantsToPlay
 	}
-	return &call{request: request, address: address, meter: feed.NewMeter(), proved: l.PicturesProved}, nil
+	return &call{request: request, address: address, meter: feed.NewMeter(), proved: l.PicturesProved, ended: make(chan struct{})}, nil
 }
 
 // parseStreamID takes a bare address, or SRT's access control form: #!::r=ADDRESS,m=publish.
@@ -101,6 +123,7 @@ type call struct {
 	address string
 	meter   feed.Meter
 	proved  bool // as Listener.PicturesProved
+	ended   chan struct{}
 
 	conn    gosrt.Conn // nil until it is accepted
 	stream  *mpegts.Reader
@@ -117,7 +140,34 @@ func (c *call) Accept() (_ feed.Source, err error) {
 	if c.stream = mpegts.NewReader(c); c.proved {
 		c.stream.TrustStuffing()
 	}
-	return c.stream, nil
+	s := &source{Reader: c.stream}
+	s.arrivedAt.Store(int64(mono.Now()))
+	go s.watchArrivals(c.conn, c.ended)
+	return s, nil
+}
+
+// source implements feed.Buffered, since SRT holds each packet for its whole latency.
+type source struct {
+	*mpegts.Reader
+	arrivedAt atomic.Int64 // a mono.Time
+}
+
+func (s *source) Silence() time.Duration { return mono.Now().Sub(mono.Time(s.arrivedAt.Load())) }
+
+// watchArrivals reads the library's count of packets, which is the only sign that it gives of them.
+func (s *source) watchArrivals(conn gosrt.Conn, ended <-chan struct{}) {
+	var stats gosrt.Statistics
+	for {
+		select {
+		case <-ended:
+			return
+		case <-time.After(arrivalPoll):
+		}
+		before := stats.Accumulated.PktRecv
+		if conn.Stats(&stats); stats.Accumulated.PktRecv != before {
+			s.arrivedAt.Store(int64(mono.Now()))
+		}
+	}
 }
 
 // Read yields the transport stream, and tells its reader of each packet that SRT has given up.
@@ -151,6 +201,7 @@ func (c *call) Interrupt() { _ = c.conn.SetReadDeadline(time.Now()) }
 func (c *call) End(_ context.Context, cause *signal.Refusal) {
 	switch {
 	case c.conn != nil:
+		close(c.ended)
 		c.conn.Close()
 	case cause != nil:
 		c.request.Reject(cmp.Or(rejections[cause.Reason], gosrt.REJX_BAD_REQUEST))

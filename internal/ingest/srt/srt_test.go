@@ -2,13 +2,16 @@ package srt
 
 import (
 	"fmt"
+	"net"
 	"strings"
 	"testing"
+	"time"
 
 	gosrt "github.com/datarhei/gosrt"
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ingest/feed"
 )
 
 func TestOnlyAnEncoderWithThePassphraseAndOurConsentConnects(t *testing.T) {
@@ -73,4 +76,43 @@ func FuzzStreamID(f *testing.F) {
 			t.Errorf("%q is not part of %q", address, id)
 		}
 	})
+}
+
+func TestAnEncodersPacketsCountAsTheyArrive(t *testing.T) {
+	listener := testkit.Must(Listen("127.0.0.1:0", "", 5*time.Second))
+	defer listener.Close()
+	dialled := make(chan gosrt.Conn, 1)
+	go func() { dialled <- testkit.Must(gosrt.Dial("srt", listener.Addr().String(), gosrt.DefaultConfig())) }()
+	_, answer, err := listener.Next()
+	call := testkit.Must(testkit.Must(answer, err)())
+	source := testkit.Must(call.Accept()).(feed.Buffered)
+	defer call.End(t.Context(), nil)
+	encoder := <-dialled
+	defer encoder.Close()
+	for began := time.Now(); time.Since(began) <= source.Silence(); time.Sleep(10 * time.Millisecond) {
+		if _, err := encoder.Write(make([]byte, 188)); err != nil || time.Since(began) > 30*time.Second {
+			t.Fatal("nothing has counted as arrived:", err)
+		}
+	}
+}
+
+func TestTheLibrarysOwnRefusalsAreReported(t *testing.T) {
+	listener, refusals := testkit.Must(Listen("127.0.0.1:0", "", 0)), make(chan error, 1)
+	defer listener.Close()
+	listener.Refused = func(err error) { refusals <- err }
+	go func() { _, _, _ = listener.Next() }()
+	caller := testkit.Must(net.Dial("udp", listener.Addr().String()))
+	defer caller.Close()
+	conclusion := make([]byte, 64) // of a handshake that never began
+	conclusion[0], conclusion[19] = 0x80, 4
+	copy(conclusion[36:], "\xff\xff\xff\xff")
+	testkit.Must(caller.Write(conclusion))
+	select {
+	case err := <-refusals:
+		if signal.AsRefusal(err).Reason != signal.BadRequest {
+			t.Error(err)
+		}
+	case <-time.After(30 * time.Second):
+		t.Error("no refusal was reported")
+	}
 }

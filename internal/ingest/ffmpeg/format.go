@@ -1,0 +1,58 @@
+package ffmpeg
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/ingest/feed"
+)
+
+const (
+	// ratePictures is how many pictures ffmpeg learns the frame rate from, at most.
+	ratePictures = 6
+	// maxSpeedup is how far the frame rate may rise, and the layers' bitrates with it. It is above the jitter of a camera's timestamps.
+	maxSpeedup = 1.3
+)
+
+// sourceFormat follows what ffmpeg learns once, from its first pictures: their size, and the frame rate by which x264 shares out its bits.
+// Its zero value is for a child that has had no picture.
+type sourceFormat struct {
+	width, height int
+	first, group  span // the child's first pictures, and those since the last entry point
+}
+
+// span is a run of pictures.
+type span struct {
+	from, until time.Duration
+	pictures    int
+}
+
+func (s *span) add(dts time.Duration) {
+	if s.pictures == 0 {
+		s.from = dts
+	}
+	s.until = dts
+	s.pictures++
+}
+
+func (s *span) interval() float64 { return (s.until - s.from).Seconds() / float64(s.pictures-1) }
+
+// changesAt takes the next picture, and reports whether a new child should begin with it.
+func (f *sourceFormat) changesAt(codec feed.Codec, picture feed.Packet) bool {
+	if f.group.add(picture.DTS); f.first.pictures < ratePictures {
+		f.first.add(picture.DTS)
+	}
+	if !feed.IsEntryPoint(codec, picture.Data) {
+		return false
+	}
+	if width, height := feed.PictureSize(codec, picture.Data); f.width == 0 {
+		f.width, f.height = width, height
+	} else if width != 0 && (width != f.width || height != f.height) {
+		return true
+	}
+	if f.group.until-f.group.from < time.Second {
+		return false
+	}
+	faster := f.first.interval() > maxSpeedup*f.group.interval()
+	f.group = span{}
+	return faster
+}
