@@ -12,6 +12,8 @@ Found by: a model tester (cascade, and gateway)
 
 **Fix.** While the samples on air are seen to recur, a match with one from before the sender connected is ignored. Ignoring every such match would let a delayed copy of live pictures repeat them.
 
+At first the loop was forgotten at each new sender, so a second reconnect within a round still cost one (turn-5, from a model tester of senders). Its samples are now kept.
+
 **Cost.** A delayed copy that connects during a loop is measured only once it brings a picture that was aired after it connected.
 
 **What is left.** An origin that has not seen the clip recur cannot tell it from a delayed copy. So an encoder that is away just as its first round ends still waits for a round.

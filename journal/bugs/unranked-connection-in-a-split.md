@@ -10,9 +10,11 @@ Found by: a model tester (leads)
 
 **Cause.** The first needs no permit until it hears of another, and the split kept it from hearing.
 
-**Fix.** During a suspected split, a sender of priority 0 or less is not asked. One without a priority waits a window if it began as the split did, and needs permits if its stream has had a sender with a priority. Requiring permits of every lone sender would leave it without keyframes whenever one of two machines dies.
+**Fix.** During a suspected split, a sender of priority 0 or less is not asked if it began during the split and has heard of no other sender. One without a priority waits a window if it began as the split did, and needs permits if its stream has had a sender with a priority. Requiring permits of every lone sender would leave it without keyframes whenever one of two machines dies.
 
-**Cost.** Such a standby needs periodic keyframes, or `encoder=own`.
+**A try that failed (turn-2).** At first no such sender was asked. One dead machine looks like a split, so a standby that makes keyframes only when asked then never took over. A model tester (senders) found that. A standby from before the split is known on the other side, so permits cover it.
+
+**Cost.** A lone sender with such a priority that begins within an hour of a machine's silent death needs periodic keyframes, or `encoder=own`.
 
 **What is left.** Sides that have never met suspect no split. A connection without a priority is also not covered beside one with a positive priority that its origin has never heard of.
 

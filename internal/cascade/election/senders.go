@@ -83,7 +83,7 @@ type contest struct {
 	sampleLife time.Duration
 	informed   reports   // on this stream
 	heardAt    mono.Time // when any child last spoke of it
-	ranked     bool      // a sender with a priority has been on air
+	ranked     bool      // a sender with a priority has been on air, or has stood by
 
 	deliveringAt mono.Time      // when a child last said that frames are coming
 	arrivingAt   mono.Time      // when one that takes them last did
@@ -118,7 +118,7 @@ func (c *contest) presume(now mono.Time) {
 func (c *contest) advance(now, sentAt mono.Time, said *wire.OnAir) (latest bool) {
 	lastSender := c.Source.Sender
 	order := c.Update(now, sentAt, said, c.sampleLife)
-	if c.ranked = c.ranked || said.Priority != 0; order > 0 {
+	if c.ranked = c.ranked || said.Priority != 0 || said.Standby != 0; order > 0 {
 		c.stoppedAt, c.delivered = 0, c.delivered && said.Sender == lastSender
 	}
 	return order >= 0

@@ -30,6 +30,9 @@ var (
 	errReplaced = signal.Refuse(signal.Replaced, "another sender has taken over the stream; give each a priority= to keep one standing by")
 )
 
+// splitNoticedWithin is longer than word of a split takes to reach an origin.
+const splitNoticedWithin = 2 * keyframe.Window
+
 // standing is a sender's place among the senders of its stream.
 type standing struct {
 	heedsCutoff    bool      // its number can be compared with the stream's cutoff
@@ -160,17 +163,18 @@ func (s *Sender) sharesEncoder(now mono.Time) bool {
 
 // askedBeyondSplit reports whether an origin on the other side of a split may ask the sender's encoder for keyframes, unknown to the voters.
 //
-// A lone sender without a priority needs no permit. So a sender that may be its standby is not asked during a split. That
-// one is asked until the split is noticed, so a sender without a priority that began about then waits for a window.
+// A lone sender without a priority needs no permit. So a sender that may be its standby is not asked if it began during the split, and has
+// heard of no other sender. One that began sooner is known on the other side, where every sender then needs permits.
+// A standby is asked until the split is noticed, so a sender without a priority that began about then waits for a window.
 func (s *Sender) askedBeyondSplit(now mono.Time) bool {
 	since := s.origin.splitSince
 	switch {
 	case since == 0 || s.rank.OwnEncoder:
 		return false
 	case s.rank.StandsBy:
-		return s.rank.Priority <= 0
+		return s.rank.Priority <= 0 && s.standing.othersUntil == 0 && since.Sub(s.source().SenderAt) < splitNoticedWithin
 	}
-	return now.Sub(since) < keyframe.Window && since.Sub(s.source().SessionAt) < 2*keyframe.Window
+	return now.Sub(since) < keyframe.Window && since.Sub(s.source().SessionAt) < splitNoticedWithin
 }
 
 // noteOtherSenders takes what a child says of the stream's other senders. One with a priority may stay connected behind a split

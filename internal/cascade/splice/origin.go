@@ -38,7 +38,7 @@ func (t *Tail) Update(now, sentAt mono.Time, said *wire.OnAir, sampleLife time.D
 	order = said.Epoch.Compare(t.Epoch)
 	if order > 0 {
 		if said.Sender != t.Source.Sender {
-			t.Samples = trail.Aired{}
+			t.Samples.ChangeSender()
 		}
 		t.Epoch, t.Source, t.Ended = said.Epoch, SourceOf(sentAt, said.Source), false
 	}
@@ -101,12 +101,13 @@ func (c *Candidate) Measured() time.Duration { return c.measured }
 
 // ReviseTrail updates the trail. It is measured where both senders send the same bytes, and is otherwise the stated one or the default.
 func (c *Candidate) ReviseTrail(now mono.Time) {
-	measured, allowed := c.meter.Read(now, c.reference()), c.Source.trailBehind(c.tail.Source)
+	ref := c.reference()
+	measured, allowed := c.meter.Read(now, ref), c.Source.trailBehind(c.tail.Source)
 	if measured.Exact {
 		allowed = min(allowed, c.Source.Trail.Length)
 	}
-	// A sender that has been overtaken brings pictures that were skipped, and nothing on air matches those.
-	if ahead := c.tail.Source.Ahead; !measured.Current && ahead.Of == c.Source.Priority {
+	// A sender that has been overtaken brings pictures that were skipped, and nothing on air matches those. One that has connected since is another.
+	if ahead := c.tail.Source.Ahead; !measured.Current && ahead.Of == c.Source.Priority && ahead.By <= ref.Limit && !ref.Aired.BeganBefore(c.Source.SenderAt) {
 		measured.Trail = max(measured.Trail, ahead.By)
 	}
 	c.measured, c.trail = measured.Trail, max(measured.Trail+hop.BeatInterval-UnknownLag, allowed)

@@ -67,8 +67,9 @@ type Aired struct {
 	VideoAt, AudioAt mono.Time // when the latest sample of each kind was on air; zero if none was
 	samples          map[int64]airedSample
 	prunedAt         mono.Time
-	firstAt          mono.Time // when the earliest was on air
-	round            round     // of the latest sample that was on air before
+	firstAt          mono.Time             // when the earliest was on air
+	earlier          map[int64]airedSample // of the loop that the senders before this one played
+	round            round                 // of the latest sample that was on air before
 }
 
 // round is the time from a sample to its return in a loop.
@@ -89,8 +90,8 @@ func (a *Aired) Add(at mono.Time, position media.Position, digest int64, keep ti
 	if a.samples == nil {
 		a.samples, a.firstAt = map[int64]airedSample{}, at
 	}
-	if known && at.Sub(last.at) > RepeatWindow && (digest > 0 || a.VideoAt == 0) {
-		a.round = round{last.at, at}
+	if before := cmp.Or(last.at, a.earlier[digest].at); before != 0 && at.Sub(before) > RepeatWindow && (digest > 0 || a.VideoAt == 0) {
+		a.round = round{before, at}
 	}
 	a.samples[digest] = airedSample{position, at, known && at.Sub(last.at) <= RepeatWindow}
 	if digest > 0 {
@@ -99,10 +100,25 @@ func (a *Aired) Add(at mono.Time, position media.Position, digest int64, keep ti
 		a.AudioAt = max(a.AudioAt, at)
 	}
 	if at.Sub(a.prunedAt) > RepeatWindow {
-		maps.DeleteFunc(a.samples, func(_ int64, s airedSample) bool { return at.Sub(s.at) > keep })
+		old := func(_ int64, s airedSample) bool { return at.Sub(s.at) > keep }
+		maps.DeleteFunc(a.samples, old)
+		maps.DeleteFunc(a.earlier, old)
 		a.prunedAt = at
 	}
 }
+
+// ChangeSender empties the samples. If they were of a loop, the next sender is known to carry on with it as soon as it brings one of them.
+func (a *Aired) ChangeSender() {
+	var loop map[int64]airedSample
+	if a.samples == nil || a.loopedAt(a.latestAt()) {
+		loop = maps.Collect(maps.All(a.earlier))
+		maps.Copy(loop, a.samples)
+	}
+	*a = Aired{earlier: loop}
+}
+
+// BeganBefore reports whether the sender had a sample on air before the given time.
+func (a *Aired) BeganBefore(at mono.Time) bool { return a.firstAt != 0 && a.firstAt < at }
 
 // latestAt returns the time of the latest video sample, or of the latest audio sample if there is no video.
 func (a *Aired) latestAt() mono.Time { return cmp.Or(a.VideoAt, a.AudioAt) }

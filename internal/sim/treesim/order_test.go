@@ -24,20 +24,26 @@ func TestALaterEncoderThatFollowsAnotherOfItsRankRepeatsNothing(t *testing.T) {
 	})
 }
 
+// overtakable connects one encoder twice. The connection on air is seconds later than its standby.
+func (w *world) overtakable() (late, early *sender) {
+	w.build(small)
+	w.run(time.Second)
+	both := w.connect(stockEncoder, pairings[0][:]...)
+	for _, s := range both {
+		s.rank.Trail, s.stock = noTrail, true
+	}
+	late, early = both[0], both[1]
+	late.lag, early.dialAt = 2*time.Second+w.upTo(8*time.Second), mono.Never
+	w.addViewers()
+	w.run(late.lag + 3*time.Second)
+	early.dialAt = 0
+	w.run(late.lag + steady + w.upTo(2*time.Second))
+	return late, early
+}
+
 func TestAConnectionThatWasOvertakenRepeatsNothingWhenItReturns(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
-		w.build(small)
-		w.run(time.Second)
-		both := w.connect(stockEncoder, pairings[0][:]...)
-		for _, s := range both {
-			s.rank.Trail, s.stock = noTrail, true
-		}
-		late, early := both[0], both[1]
-		late.lag, early.dialAt = 2*time.Second+w.upTo(8*time.Second), mono.Never
-		w.addViewers()
-		w.run(late.lag + 3*time.Second)
-		early.dialAt = 0
-		w.run(late.lag + steady + w.upTo(2*time.Second))
+		late, early := w.overtakable()
 		w.impairAll(late.prefer, link.Settings{Cut: link.Both})
 		for end := w.now.Add(recovery); early.session.state != signal.OnAir && w.now < end && w.failure == nil; {
 			w.run(100 * time.Millisecond)
@@ -51,17 +57,55 @@ func TestAConnectionThatWasOvertakenRepeatsNothingWhenItReturns(t *testing.T) {
 	})
 }
 
+func TestANewSenderDoesNotInheritTheTrailOfOneThatWasOvertaken(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		late, early := w.overtakable()
+		late.leave(true)
+		late.dialAt = mono.Never
+		w.run(3 * time.Second)
+		w.requireStates(early)
+		late.encoder, late.chunks, late.lag, late.dialAt = new(encoder), 2, 0, 0
+		w.run(time.Second)
+		early.silent = true
+		gap := w.measure(5 * time.Second).stall
+		w.require(gap <= stockEncoder.keyInterval+time.Second, "the video froze for %v", gap)
+	})
+}
+
+// A dead machine with an origin and an edge looks like a split.
+func TestAStandbyWithoutAPositivePriorityIsAskedAfterAMachineIsLost(t *testing.T) {
+	eachSeed(t, 12, func(w *world) {
+		w.build(shape{origins: 3, edges: 3})
+		w.combine()
+		w.run(time.Second)
+		both := w.connect(browser, plain, backup)
+		camera, standby := both[0], both[1]
+		camera.stock, standby.stock, standby.dialAt = true, true, w.now.Add(3*time.Second)
+		w.run(12 * time.Second)
+		lost := 2 * int(w.seed%2)
+		w.origins[lost].kill()
+		w.edges[lost].kill()
+		w.run(5*time.Second + w.upTo(20*time.Second))
+		camera.silent = true
+		w.run(3 * time.Second)
+		w.requireStates(standby)
+	})
+}
+
 func TestAnEncoderThatRestartsInALoopIsBackAtOnce(t *testing.T) {
 	eachSeed(t, 10, func(w *world) {
 		s, _ := w.twoEncoders(stockEncoder, [2]signal.Rank{pick(w, []signal.Rank{plain, backup})}, noTrail)
 		s.loop = 6 + w.random.IntN(20)
 		round := time.Duration(s.loop) * s.keyInterval
 		w.run(round + 2*s.keyInterval + w.upTo(round))
-		away := s.keyInterval + w.upTo(3*time.Second)
-		s.leave(true)
-		s.dialAt = w.now.Add(away)
-		gap := w.measure(away + 6*time.Second).stall
-		w.require(gap < away+time.Second, "after %v away in a loop of %v, the video froze for %v", away, round, gap)
+		for range 3 {
+			away := s.keyInterval + w.upTo(3*time.Second)
+			s.leave(true)
+			s.dialAt = w.now.Add(away)
+			gap := w.measure(away + 6*time.Second).stall
+			w.require(gap < away+time.Second, "after %v away in a loop of %v, the video froze for %v", away, round, gap)
+			w.run(round - 6*time.Second - w.upTo(2*s.keyInterval)) // so that this session does not show a whole round
+		}
 	})
 }
 
@@ -72,7 +116,7 @@ func TestRandomFaultsOfLoopsAndSendersThatStateNothing(t *testing.T) {
 		both := []*sender{first, second}
 		if w.seed%3 != 0 { // both pass on one clip
 			first.loop = 2 + w.random.IntN(12)
-			second.loop = first.loop
+			second.loop, first.copies, second.copies = first.loop, true, true
 		}
 		w.run(w.upTo(30 * time.Second))
 		second.dialAt = 0

@@ -114,6 +114,7 @@ type encoder struct {
 
 	still  bool // every second keyframe of a layer looks the same, as x264's of a still picture do
 	loop   int  // the keyframes of a layer look the same again after so many, as those of a looped clip do
+	copies bool // it passes a clip on, whose keyframes are on the same pictures for every encoder
 	hushed bool // every frame of sound looks the same
 }
 
@@ -341,7 +342,7 @@ func (s *sender) encode(captured mono.Time, number uint32, keys map[*encoder]key
 		clear(s.keyAt[:]) // so that no delta seems to lack its chain
 	}
 	if _, coded := keys[s.encoder]; !coded {
-		keys[s.encoder] = s.keyframesDue(s.world.now)
+		keys[s.encoder] = s.keyframesDue(s.world.now, captured)
 	}
 	c, instant := s.session, instant{captured, number, keys[s.encoder], s.still}
 	switch {
@@ -434,7 +435,13 @@ func (s *sender) deliver(c *session, at instant) {
 	})
 }
 
-func (s *sender) keyframesDue(now mono.Time) (keys keyframe.Layers) {
+func (s *sender) keyframesDue(now, captured mono.Time) (keys keyframe.Layers) {
+	if s.copies {
+		if captured.Sub(0)%s.keyInterval < s.interval {
+			return keyframe.All
+		}
+		return 0
+	}
 	for layer := range media.TrackID(s.layers) {
 		if due := s.keyAt[layer]; now >= due {
 			keys |= keyframe.Only(layer)
