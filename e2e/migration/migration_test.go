@@ -61,10 +61,20 @@ func TestStockClientsMigrateOverIPv6AndAfterAnICERestart(t *testing.T) {
 	play(t, setting{ipv6: true, restartICE: true}, phase{"kill", 0, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio, false})
 }
 
+// Pion follows a numbered nomination to a lower edge, so it does not need the third edge back.
+func TestPionPlaysOnAfterItsHighestEdgeHasDied(t *testing.T) {
+	play(t, setting{only: "Pion"},
+		phase{"first restart", 0, syscall.SIGTERM, 3 * time.Second, planned, planned, true},
+		phase{"second restart", 1, syscall.SIGTERM, 3 * time.Second, planned, planned, true},
+		phase{"calm", 2, 0, 3 * time.Second, planned, planned, false},
+		phase{"kill", 2, syscall.SIGKILL, 40 * time.Second, failedVideo, failedAudio, false})
+}
+
 // setting is how a test differs from the usual.
 type setting struct {
 	ipv6       bool // the edges have only that for media
 	restartICE bool
+	only       string // the one client that watches
 }
 
 func play(t *testing.T, s setting, phases ...phase) {
@@ -73,13 +83,16 @@ func play(t *testing.T, s setting, phases ...phase) {
 		return
 	}
 	f, records, names := startFleet(t, s.ipv6), map[string]*record{}, slices.Sorted(maps.Keys(clients))
+	if s.only != "" {
+		names = []string{s.only}
+	}
 	for _, name := range names {
 		records[name] = &record{events: map[string][]time.Time{}, restartsICE: s.restartICE}
 		clients[name](t, door+"/whep/cup/game?edge=edge-1", records[name])
 		testkit.Eventually(t, patience, name+" plays", func() bool { return len(records[name].times("video")) > 10 })
 		t.Logf("%-14s connected in %v", name, records[name].times("connected")[0].Sub(records[name].times("answered")[0]).Round(time.Millisecond))
 	}
-	covered := func(view status.Fleet) bool { return view.Totals.Covered+view.Totals.CoveredInInterim == len(clients) }
+	covered := func(view status.Fleet) bool { return view.Totals.Covered+view.Totals.CoveredInInterim == len(names) }
 	f.await(t, "every session is covered", covered)
 	time.Sleep(3 * time.Second)
 

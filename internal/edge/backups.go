@@ -152,5 +152,5 @@ func (v *viewer) awaitsBackup(now mono.Time) bool {
 // sendsBlind reports whether nothing tells the edge what the viewer's link carries, since its feedback goes to another address.
 func (v *viewer) sendsBlind() bool {
 	interim, _ := v.migration.cover.Interim()
-	return interim && v.link.Capacity() == 0
+	return interim && v.link.Capacity() == 0 && !v.receiver.conn.Settled()
 }

@@ -167,6 +167,9 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	v.migration.ownedAt = now
 	if now.Sub(v.migration.checkedAt) >= interimCheckInterval {
 		v.migration.checkedAt, v.migration.lacking = now, len(v.streams) > 1 && v.lacksSome(now, starvedAfter)
+		if v.needsChecks() && now.Sub(max(conn.CheckAnswered(), v.migration.connectedAt)) > checkAfter {
+			conn.Check()
+		}
 		v.serveInterim(now, conn)
 		v.guardKeyframes()
 		v.exerciseSSRCs(now)
@@ -223,7 +226,13 @@ func (v *viewer) owesAnswer(now mono.Time) bool {
 	if l.feedbacks >= regularFeedback {
 		return owesFeedback
 	}
-	return !v.client.overlaps && (l.feedbacks > 0 && owesFeedback || l.checks.first != 0 && (!l.checks.ignored || v.receiver.conn.AnswersChecks()))
+	conn := v.receiver.conn
+	return !v.client.overlaps && (l.feedbacks > 0 && owesFeedback || l.checks.first != 0 && !l.checks.ignored || v.needsChecks() && conn.Checking())
+}
+
+// needsChecks reports whether only its answers to checks can show that a stock client hears the edge. It may be heard although it does not.
+func (v *viewer) needsChecks() bool {
+	return !v.client.overlaps && v.liveness.feedbacks == 0 && v.migration.cover.HasPlaces() && (v.migration.inherited || v.receiver.conn.AnswersChecks())
 }
 
 // endMigration tells the viewer's backups that its session is over, unless it may go on at one of them.

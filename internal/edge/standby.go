@@ -144,6 +144,7 @@ func (s standby) resume(m backup.Migration, handler transport.Handler) error {
 	if m.Secrets == nil {
 		return errors.New("the session's keys did not come")
 	}
+	s.Renominate(m.Renomination)
 	return s.Session.TakeOver(*m.Secrets, transport.Counts{Packets: m.Sealed, Reports: m.Reports + uint32(jump(m))}, m.Viewer, handler)
 }
 

@@ -27,6 +27,17 @@ func (w *world) totals() status.Audience {
 	return must(w.operator(w.origins[0]).Fleet(context.Background())).Totals
 }
 
+// startAtFirstOrigin starts a fleet without relays, whose sender is at the first origin even if that was not the first to be ready.
+func (w *world) startAtFirstOrigin(origins, edges int) {
+	const query = "?origin=origin-1&priority=2&encoder=own"
+	w.startMigrating(edges, func(l *layout) { l.origins, l.relays, l.senderQuery = origins, 0, query })
+	if w.sender.origin != w.origins[0].name {
+		w.sender.leave()
+		w.sender = w.publish(query)
+		time.Sleep(2 * groupLength)
+	}
+}
+
 // bothEdgesAreFull compares the count of covered sessions with those that outlive their edge.
 func bothEdgesAreFull(w *world) {
 	seats := between(w, 12, 24)
@@ -54,7 +65,7 @@ func onlyALowerEdgeIsLeft(w *world) {
 
 // backupIsCutFromAnArbiter cuts a link that carries no media.
 func backupIsCutFromAnArbiter(w *world) {
-	w.startMigrating(2, func(l *layout) { l.origins, l.relays, l.senderQuery = 2, 0, "?origin=origin-1" })
+	w.startAtFirstOrigin(2, 2)
 	crowd := w.seatOn(w.edges[0], 4)
 	a, b := w.edges[1].machine, w.origins[1].machine
 	w.network.Lost = func(from, to *simnet.Machine) bool { return from == a && to == b || from == b && to == a }
@@ -95,7 +106,7 @@ func twoOfFourNodesDie(w *world) {
 
 // selectedEdgeIsCutOffWithAFeed has an interim edge take sessions over, while their clients still talk to one that cannot know it.
 func selectedEdgeIsCutOffWithAFeed(w *world) {
-	w.startMigrating(2, func(l *layout) { l.origins, l.relays, l.senderQuery = 3, 0, "?origin=origin-1&priority=2&encoder=own" })
+	w.startAtFirstOrigin(3, 2)
 	w.publish("?origin=origin-3&priority=1&encoder=own")
 	crowd := w.seatOn(w.edges[0], 4)
 	w.drain(w.edges[0])()

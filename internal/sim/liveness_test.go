@@ -3,10 +3,12 @@ package sim
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"sync"
 	"time"
 
+	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/sim/simnet"
 )
@@ -16,6 +18,7 @@ import (
 
 func init() {
 	schedules["outlive-faults"] = schedule{outliveFaults, 12}
+	schedules["outlive-overlaps"] = schedule{outliveOverlaps, 20}
 	schedules["outlive-a-cut"] = schedule{outliveACut, 8}
 	schedules["outlive-a-join-in-a-restart"] = schedule{outliveAJoinInARestart, 4}
 	schedules["outlive-a-backups-restart"] = schedule{backupRestartsDuringAJoin, 4}
@@ -69,6 +72,39 @@ func outliveFaults(w *world) {
 		crowd = append(crowd, w.seatOn(w.edges[order[1]], 2)...)
 		mended.Wait()
 	}
+	w.expectLiveness(crowd)
+}
+
+// outliveOverlaps has two edges out of service at once, while viewers join, restart ICE and renew their tokens.
+func outliveOverlaps(w *world) {
+	w.startMigrating(between(w, 3, 4), func(l *layout) { l.doors = 1 })
+	crowd, door := w.arrive(8, time.Second), w.frontDoors[0]
+	renewal := http.Header{"Content-Type": {"application/json"}, "Authorization": {
+		"Bearer " + must(token.Sign(w.ring, token.Scope{Action: token.Watch, Broadcast: broadcast}, time.Now().Add(time.Hour))),
+	}}
+	var events sync.WaitGroup
+	soon := func(event func()) {
+		wait := between(w, 4*time.Second, 8*time.Second)
+		events.Go(func() { time.Sleep(wait); event() })
+	}
+	for _, v := range crowd {
+		v.stock, v.browser = true, true
+		soon(func() { w.insist(v, door, `{"renew":true,"serial":1}`, renewal) })
+		if v.id%2 == 1 {
+			wire := restartable(v)
+			soon(func() { w.step("viewer %d restarts ICE", v.id); wire.restart(door) })
+		}
+	}
+	order := w.random.Perm(len(w.edges))
+	for _, i := range order[:2] {
+		soon(func() {
+			mend := oneOf(w, w.anyEdgeFault, w.anyEdgeFault, w.drain)(w.edges[i])
+			time.Sleep(between(w, 200*time.Millisecond, 10*time.Second))
+			mend()
+		})
+	}
+	soon(func() { crowd = append(crowd, w.seatOn(w.edges[order[2]], 2)...) })
+	events.Wait()
 	w.expectLiveness(crowd)
 }
 
@@ -154,7 +190,7 @@ func newcomersMeetAnUnreachedEdge(w *world) {
 
 // backupLacksAStream cuts a backup from the origin of one of the sessions' two streams, and then stops their edge.
 func backupLacksAStream(w *world) {
-	w.startMigrating(3, func(l *layout) { l.origins, l.relays, l.senderQuery = 2, 0, "?origin=origin-1" })
+	w.startAtFirstOrigin(2, 3)
 	w.publishAs(media.StreamID{Broadcast: broadcast, Stream: "cam"}, "?origin=origin-2")
 	a, b := w.edges[1].machine, w.origins[0].machine
 	w.network.Lost = func(from, to *simnet.Machine) bool { return from == a && to == b || from == b && to == a }

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"context"
+	"io"
+	"maps"
 	"net/http"
 	"strings"
 	"time"
@@ -14,19 +16,21 @@ func init() {
 	schedules["migrate-before-an-ice-restart"] = schedule{migrateBeforeAnICERestart, 3}
 }
 
-// askAbout sends a request about a viewer's session to a node's door, and returns the status. A body is an ICE restart.
-func (w *world) askAbout(v *watcher, client *http.Client, door *server, method, body string) int {
+// iceRestart is the header of one.
+var iceRestart = http.Header{"Content-Type": {"application/trickle-ice-sdpfrag"}, "If-Match": {"*"}}
+
+// askAbout sends a request about a viewer's session to a node's door, and returns the reply.
+func (w *world) askAbout(v *watcher, client *http.Client, door *server, method, body string, header http.Header) (status int, reply string) {
 	_, path, _ := strings.Cut(strings.TrimPrefix(v.location, "http://"), "/")
 	request := must(http.NewRequestWithContext(context.Background(), method, w.door(door)+"/"+path, strings.NewReader(body)))
-	request.Header.Set("Content-Type", "application/trickle-ice-sdpfrag")
-	request.Header.Set("If-Match", "*")
+	maps.Copy(request.Header, header)
 	response, err := client.Do(request)
 	if err != nil {
 		w.failf("%s does not answer: %v", door.name, err)
-		return 0
+		return 0, ""
 	}
 	defer response.Body.Close()
-	return response.StatusCode
+	return response.StatusCode, string(must(io.ReadAll(response.Body)))
 }
 
 // migrateUnderRequests reads sessions' URLs all the time, while their edges are stopped and at once started again.
@@ -37,7 +41,7 @@ func migrateUnderRequests(w *world) {
 		client := httpClient(w.newClient(simnet.Path{Delay: time.Millisecond}))
 		go func() {
 			for ; ; time.Sleep(20 * time.Millisecond) {
-				if w.askAbout(v, client, w.frontDoors[0], http.MethodGet, "") == http.StatusNotFound {
+				if status, _ := w.askAbout(v, client, w.frontDoors[0], http.MethodGet, "", nil); status == http.StatusNotFound {
 					w.failf("viewer %d was told at %v that it has no session", v.id, now())
 				}
 			}
@@ -56,7 +60,7 @@ func migrateBeforeAnICERestart(w *world) {
 	w.cut(w.edges[0], nodes)
 	time.Sleep(between(w, time.Second, 8*time.Second))
 	const restart = "a=ice-ufrag:again\r\na=ice-pwd:anotherpasswordofthepeer\r\n"
-	if status := w.askAbout(v, httpClient(w.newClient(simnet.Path{Delay: time.Millisecond})), w.edges[0], http.MethodPatch, restart); status != http.StatusServiceUnavailable {
+	if status, _ := w.askAbout(v, httpClient(w.newClient(simnet.Path{Delay: time.Millisecond})), w.edges[0], http.MethodPatch, restart, iceRestart); status != http.StatusServiceUnavailable {
 		w.failf("an edge that has lost a session answers its ICE restart with %d", status)
 	}
 }

@@ -48,6 +48,7 @@ type watcher struct {
 	bearsOut func(reason string) bool
 
 	location    string        // of its latest session
+	answer      *dial.Answer  // likewise
 	connected   time.Duration // when its latest handshake ended
 	unused      []session     // that were granted to it while it was mute
 	onWire      picture       // the last whose first packet came
@@ -263,7 +264,7 @@ func (v *watcher) Failed(_ mono.Time, err error) {
 
 func (v *watcher) Admitted(_ mono.Time, _ int, grant *dial.Grant) {
 	forwarded := !strings.HasPrefix(grant.Location, v.world.door(v.world.edge(grant.Node))+"/")
-	v.sessions, v.location = append(v.sessions, session{now(), grant.Node, forwarded}), grant.Location
+	v.sessions, v.location, v.answer = append(v.sessions, session{now(), grant.Node, forwarded}), grant.Location, grant.Answer
 }
 
 func (v *watcher) Ended(_ mono.Time, err error) {

@@ -13,7 +13,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
-- [An edge that serves a stock client in the interim repairs nothing](interim-edge-gets-no-feedback.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
@@ -53,6 +52,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
 - [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
+- [An edge that serves a stock client in the interim repairs nothing](interim-edge-gets-no-feedback.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
@@ -201,6 +201,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Nobody aborts a handshake at an edge that dies a second after its start](handshake-at-a-new-edge.md)
 - [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
 - [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
+- [An edge keeps a migrated viewer who is heard, but cannot hear it](heard-viewer-cannot-hear.md)
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [An edge that cannot measure a migrated viewer's link picks the wrong layer](heir-picks-the-wrong-layer.md)
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
@@ -210,6 +211,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stock HLS player never starts, for one stream in about fifteen](hls-loses-its-first-group-to-rounding.md)
 - [Among dead doors, a client asked its own address once in 21 s](home-asked-too-rarely.md)
 - [Idle HTTP/2 connections took four times the bound on memory](http2-memory.md)
+- [A session is lost if its edge fails during an ICE restart](ice-restart-uncovers-a-session.md)
 - [Appending a name joined it to the last](joined-names.md)
 - [A viewer who joined late in a long group lost it while catching up](joiner-loses-a-long-group.md)
 - [Joins wait too long at a core that is full](joins-at-a-slow-core.md)

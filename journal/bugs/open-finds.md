@@ -20,10 +20,7 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | gateway-21 | A ladder holds three pictures back, which is 3 s for slides |
 | gateway-16 | SRT frames of 1.5 MB or more are lost, where the limit is 2.3 MB |
 | history-10 | N11 |
-| history-11 | N12 |
 | history-12 | N13 |
-| history-13 | N16 |
-| history-14 | N17 |
 | history-15 | N27 |
 | history-17 | N32 |
 | history-18 | N33 |
@@ -31,7 +28,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | leads-14 | After a sender's break of about 2 s, some stock hls.js players freeze for 13 to 25 s. |
 | leads-16 | A draining node takes a new ffmpeg sender and then closes it, so its stream is off the air. |
 | leads-18 | The shipped Varnish rules refuse a good Bearer token. |
-| night-3 | After a finished rolling restart, one edge's death ends stock viewers that `status` calls covered |
 | packager-5 | Stock HLS players freeze when a standby has fewer layers, or a layer or the audio stops |
 | packager-6 | Step 2 of a secret's rotation stops stock hls.js players |
 | packager-16 | Chromium's own player has sound and picture 1 s apart on a healthy stream |

@@ -212,6 +212,7 @@ func (p *peer) finish(c *call, sentAt mono.Time, reply *Reply, err error) {
 		p.health, *reply = down, Reply{}
 	} else {
 		p.connected, p.roundTrip = true, min(p.roundTrip, now.Sub(sentAt))
+		p.heardAt.Store(int64(now))
 		p.answered(c, reply)
 	}
 	p.judged(now, c.asked, reply.Verdicts)

@@ -142,7 +142,7 @@ func (c *Cover) HandOver(now mono.Time, conn Conn, session Session, motive Motiv
 	}
 	held, place := c.leases, l.Places[heir]
 	hold := HoldID{owned.description.Session, place.Hold}
-	if b := held.bonds[r]; !held.budget.MayHandOver(r) || b != nil && (b.hold != hold || b.pact.id.Backup != place.Process) {
+	if b := held.bonds[r]; !held.budget.MayHandOver(r) || !l.peers[heir].answersNow(now) || b != nil && (b.hold != hold || b.pact.id.Backup != place.Process) {
 		held.heir, held.heirUntil = r, now.Add(heirTime)
 		c.upkeep(now, conn, session)
 		return false

@@ -52,7 +52,7 @@ func (c *Cover) Introduce(description Description, viewing *Viewing, replaced st
 	if stock && len(chosen) == 0 {
 		chosen = s.awaitedEdge(s.clock.look())
 	}
-	return c.introduce(&description, chosen, Lineup{Stock: stock, Follows: knownToFollow(&description, &viewing.Offer)})
+	return c.introduce(nil, &description, chosen, Lineup{Stock: stock, Follows: knownToFollow(&description, &viewing.Offer)})
 }
 
 // sameBackups returns those of the session's backups that are usable, and fills them up from others.
@@ -99,40 +99,46 @@ func (s *Service) awaitNewEdges() (waited bool) {
 // The client forgets which pair it had selected, so even edges that the session has left become its backups.
 // It waits like Introduce. For credentials with which the client has checked a backup, it only returns the candidates.
 func (c *Cover) Reintroduce(local, remote transport.Credentials, restartedFrom string) (candidates [][]transport.Candidate) {
+	for c.leases.restarting.Swap(true) {
+		time.Sleep(leastCallGap)
+	}
+	defer c.leases.restarting.Store(false)
 	s := c.leases.service
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.runTasks()
 	earlier := c.leases.session.Load()
 	if earlier == nil {
 		return nil
 	}
 	l, description := earlier.lineup.Load(), *earlier.description
-	var listed []*peer // the session's URL names these, and cannot change
-	for _, p := range l.peers {
-		if p != nil {
-			listed, candidates = append(listed, p), append(candidates, p.candidates)
-		}
+	var listed []*peer             // the session's URL names these, and cannot change
+	for _, i := range l.others() { // so that each keeps its rank
+		listed, candidates = append(listed, l.peers[i]), append(candidates, l.peers[i].candidates)
 	}
-	if description.Local != local || !l.checksBackups() {
+	if description.Local != local || l.Owner != 0 || !l.checksBackups() {
 		description.Local, description.Remote.Credentials, description.RestartedFrom = local, remote, restartedFrom
-		s.dismiss(earlier)
-		_, candidates = c.introduce(&description, listed, Lineup{Stock: l.Stock, Follows: l.Follows, Failures: l.Failures})
+		_, candidates = c.introduce(earlier, &description, listed, Lineup{Stock: l.Stock, Follows: l.Follows, Failures: l.Failures})
 	}
 	return candidates
 }
 
-// introduce gives the session a new lineup. It releases the lock while it waits for the backups to stand by, because a backup
+// introduce gives the session a new record, in place of any earlier one. It releases the lock while it waits for the backups to stand by, because a backup
 // ignores the checks of a session that it does not know, and some clients send only one. One that is slow or away is listed all the same.
-func (c *Cover) introduce(d *Description, chosen []*peer, l Lineup) (names []string, candidates [][]transport.Candidate) {
+func (c *Cover) introduce(earlier *session, d *Description, chosen []*peer, l Lineup) (names []string, candidates [][]transport.Candidate) {
 	s := c.leases.service
 	l.Places = []Place{{Node: s.config.Self.Name}}
 	for _, p := range chosen {
 		l.Places = append(l.Places, Place{Node: p.name})
 	}
 	owned := s.newSession(d, l)
-	if c.leases.session.Store(owned); c.leases.closed.Load() || len(chosen) == 0 {
-		c.leases.session.Store(nil)
-		return nil, nil
+	if earlier == nil {
+		if c.leases.session.Store(owned); c.leases.closed.Load() || len(chosen) == 0 {
+			c.leases.session.Store(nil)
+			return nil, nil
+		}
+	} else {
+		defer c.replace(earlier, owned) // which covers the session until then
 	}
 	s.own(owned)
 	sent, done := make([]*introduction, len(chosen)), make(chan struct{}, len(chosen))
@@ -158,6 +164,23 @@ func (c *Cover) introduce(d *Description, chosen []*peer, l Lineup) (names []str
 		names, candidates = append(names, p.name), append(candidates, p.candidates)
 	}
 	return names, candidates
+}
+
+// replace gives the session its record after an ICE restart, and ends the holds that only the earlier one has.
+func (c *Cover) replace(earlier, owned *session) {
+	s := c.leases.service
+	if c.leases.session.CompareAndSwap(earlier, owned) {
+		for i, place := range earlier.lineup.Load().Places {
+			if owned.placeWith(place.Process, place.Hold) >= 0 {
+				earlier.changePlace(i, func(place *Place) { place.Process = 0 })
+			}
+		}
+		s.dismiss(earlier)
+	} else if s.runTasks(); earlier.dismissed {
+		s.dismiss(owned)
+	} else {
+		s.forget(owned)
+	}
 }
 
 // await returns after so many signals, or after a time.

@@ -19,9 +19,10 @@ const (
 
 // leases keeps one session in a pact with each of its backups, and asks them for its packet leases. It belongs to the session's shard.
 type leases struct {
-	service *Service
-	session atomic.Pointer[session] // nil while it has no backups
-	closed  atomic.Bool
+	service    *Service
+	session    atomic.Pointer[session] // nil while it has no backups
+	closed     atomic.Bool
+	restarting atomic.Bool // a call of Reintroduce is under way
 
 	budget     lease.Budget
 	bonds      [lease.MaxBackups]*bond // by rank
@@ -42,7 +43,7 @@ type leases struct {
 
 // upkeep does all that is due, and returns when to call it again.
 func (l *leases) upkeep(now mono.Time, conn Conn, session Session) mono.Time {
-	owned := l.session.Load()
+	owned := l.follow()
 	for r := range lease.Rank(lease.MaxBackups) {
 		l.readGrants(now, r)
 		if b := l.bonds[r]; b != nil && l.budget.Leasing(r) && (b.session != owned || l.leaves(now, r)) {
@@ -85,6 +86,19 @@ func (l *leases) upkeep(now mono.Time, conn Conn, session Session) mono.Time {
 		}
 	}
 	return min(next, l.staleAt)
+}
+
+// follow returns the session's record. After an ICE restart, it moves those bonds to the new one whose backups have kept their holds.
+func (l *leases) follow() *session {
+	owned := l.session.Load()
+	for _, b := range l.bonds {
+		if b != nil && owned != nil && b.session != owned {
+			if place := owned.placeWith(b.pact.id.Backup, b.hold.Number); place >= 0 {
+				b.session, b.place, l.staleAt = owned, place, 0
+			}
+		}
+	}
+	return owned
 }
 
 func (l *leases) leaves(now mono.Time, r lease.Rank) bool {

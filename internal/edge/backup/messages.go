@@ -80,7 +80,7 @@ type Arbiter struct {
 	Voter lease.Voter
 }
 
-// Introduction asks an edge to stand by for a session, in place of any hold that it has on it.
+// Introduction asks an edge to stand by for a session, in place of any hold that it has on it. For an ICE restart it may keep that hold.
 type Introduction struct {
 	Description *Description
 	// Paths are those that the last process at the edge's address knew. Without any, the viewer has yet to get the answer, and will check by itself.
@@ -176,6 +176,8 @@ type Lineup struct {
 	Failures int  `codec:",omitempty"` // takeovers from a failed edge, whose jumps may have added up on an idle SSRC
 	Stock    bool `codec:",omitempty"` // its client may not ask again, so even a drain hands it to a lower place
 	Follows  bool `codec:",omitempty"` // its client is of a kind that is known to follow a nomination
+	// Renominations counts the migrations since a Pion client first went to a lower place. A recent one selects that if its nomination is numbered.
+	Renominations uint32 `codec:",omitempty"`
 }
 
 // Place is one of a session's edges.

@@ -35,10 +35,11 @@ type peer struct {
 	name    string
 
 	// Shards use these.
-	view   atomic.Pointer[peerView]
-	wanted atomic.Bool  // a session is waiting for a pact
-	room   atomic.Int64 // for sessions that are handed over
-	ample  atomic.Int64 // and for those that keep their layers
+	view    atomic.Pointer[peerView]
+	wanted  atomic.Bool  // a session is waiting for a pact
+	room    atomic.Int64 // for sessions that are handed over
+	heardAt atomic.Int64 // when its latest reply came
+	ample   atomic.Int64 // and for those that keep their layers
 
 	member     Member
 	listed     bool // it is among the members

@@ -93,9 +93,16 @@ func (p *peer) dropLapsedProposals(now mono.Time) {
 func (p *peer) proposeAt() mono.Time {
 	due := mono.Never
 	for _, asked := range p.proposals {
-		due = min(due, asked.dueAt())
+		if due = min(due, asked.dueAt()); Verdict(asked.verdict.Load()) > Declined {
+			due = min(due, p.calledAt.Add(proposalGap)) // see answersNow
+		}
 	}
 	return max(due, p.calledAt.Add(leastCallGap))
+}
+
+// answersNow reports whether the peer has only just answered. One that fails between that and a transfer takes the session with it.
+func (p *peer) answersNow(now mono.Time) bool {
+	return now.Sub(mono.Time(p.heardAt.Load())) <= 2*proposalGap
 }
 
 // dueProposals returns those for the next call, and puts them behind the others.

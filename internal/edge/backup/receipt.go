@@ -49,8 +49,9 @@ func (c *Cover) Record(conn Conn, session Session) (receipt Receipt) {
 	if l == nil {
 		return nil
 	}
+	owned := l.follow()
 	for r := range lease.Rank(lease.MaxBackups) {
-		if b := l.bonds[r]; b != nil && (b.session != c.owned() || l.withheld || !l.budget.Leasing(r)) {
+		if b := l.bonds[r]; b != nil && (b.session != owned || l.withheld || !l.budget.Leasing(r)) {
 			l.withdraw(r, &receipt)
 		}
 	}

@@ -149,6 +149,11 @@ func (s *Service) dismiss(owned *session) {
 	}
 }
 
+// placeWith returns the place at which a process stands by under a hold, or -1.
+func (owned *session) placeWith(process lease.Process, hold uint64) int {
+	return slices.IndexFunc(owned.lineup.Load().Places, func(p Place) bool { return p.Process == process && p.Hold == hold })
+}
+
 // placeOf finds the session and the place to which one of a peer's holds belongs.
 func (p *peer) placeOf(hold HoldID) (owned *session, place int) {
 	if owned = p.service.sessions[hold.Session]; owned != nil {

@@ -35,13 +35,14 @@ const passOnWithin = 300 * time.Millisecond
 // Migration is a session that this edge now owns.
 type Migration struct {
 	State
-	Viewing    *Viewing
-	Sealed     uint64         // the count of packets to go on from
-	StoppedAt  mono.Time      // from when the last owner sends nothing
-	StatedAt   mono.Time      // when the State came
-	HandedOver bool           // the State is where the last owner stopped, and not some seconds before
-	Viewer     netip.AddrPort // where the last owner reached the viewer; zero if that is not known
-	HasTaker   bool           // a later backup, at which the session could stay, has a feed and room
+	Viewing      *Viewing
+	Sealed       uint64         // the count of packets to go on from
+	StoppedAt    mono.Time      // from when the last owner sends nothing
+	StatedAt     mono.Time      // when the State came
+	HandedOver   bool           // the State is where the last owner stopped, and not some seconds before
+	Viewer       netip.AddrPort // where the last owner reached the viewer; zero if that is not known
+	Renomination uint32         // the round for transport.Session.Renominate
+	HasTaker     bool           // a later backup, at which the session could stay, has a feed and room
 
 	service     *Service
 	session     *session
@@ -67,10 +68,14 @@ func (s *Service) accept(now mono.Time, transfers []Transfer) {
 // migration turns a ward into a session of this edge.
 func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) *Migration {
 	delete(s.wards, w.id.Session)
-	owned := s.newSession(w.description, s.succeed(&w.latest, w.paths, handedOver))
+	l := s.succeed(&w.latest, w.paths, handedOver)
+	if l.Renominations > 0 || l.Owner < l.Selected && w.description.isPion() {
+		l.Renominations++
+	}
+	owned := s.newSession(w.description, l)
 	s.arriving[w.id.Session] = w
 	m := &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, StatedAt: w.notedAt, HandedOver: handedOver, Viewer: w.latest.Path.Peer, service: s, session: owned, ward: w}
-	if w.paths == nil {
+	if m.Renomination = l.Renominations; w.paths == nil {
 		m.passOnUntil = mono.Now().Add(passOnWithin)
 	}
 	return m

@@ -27,7 +27,8 @@ type Edge interface {
 type Standby interface {
 	// ExpectCheck says that the viewer has connected to its owner.
 	ExpectCheck()
-	// These three are as in transport.Session.
+	// These four are as in transport.Session.
+	Restarted(local, peer transport.Credentials)
 	Recall(paths []udp.Ends, selected bool)
 	Probe(since mono.Time)
 	AnsweredAt() mono.Time
@@ -101,16 +102,16 @@ func (s *Service) backUp(connection context.Context, request *Request, reply *Re
 			w.standby.Abort()
 		}
 	}
-	for _, hold := range request.Ended {
-		if w := s.ward(hold); w != nil {
-			s.drop(w)
-			w.standby.Close()
-		}
-	}
 	if len(request.Begun) > 0 && reply.Condition.Willing {
 		reply.Candidates = s.edge.Candidates()
 		for _, introduction := range request.Begun {
 			reply.Holds = append(reply.Holds, s.standBy(o, introduction))
+		}
+	}
+	for _, hold := range request.Ended { // after the introductions, which may keep their standbys
+		if w := s.ward(hold); w != nil {
+			s.drop(w)
+			w.standby.Close()
 		}
 	}
 	s.runTasks()
@@ -131,6 +132,10 @@ func (s *Service) standBy(o *owner, introduction Introduction) uint64 {
 		return 0
 	}
 	if earlier := s.wards[d.Session]; earlier != nil {
+		if earlier.restartsAs(introduction) {
+			earlier.restart(o, d)
+			return earlier.id.Number
+		}
 		s.drop(earlier)
 		earlier.standby.Close()
 	}
@@ -144,6 +149,20 @@ func (s *Service) standBy(o *owner, introduction Introduction) uint64 {
 		w.standby.Recall(introduction.Paths, introduction.Selected)
 	}
 	return w.id.Number
+}
+
+// restartsAs reports whether an introduction only restarts ICE for a session that the edge could take over.
+func (w *ward) restartsAs(introduction Introduction) bool {
+	d := introduction.Description
+	return w.paths != nil && introduction.Paths == nil && d.RestartedFrom != "" && (d.RestartedFrom == w.description.Local.Ufrag || d.Local == w.description.Local)
+}
+
+// restart takes the new credentials. The ward keeps its hold, its lease and its paths, since the owner may fail at any point of the restart.
+func (w *ward) restart(o *owner, d *Description) {
+	if d.Local != w.description.Local {
+		w.standby.Restarted(d.Local, d.Remote.Credentials)
+	}
+	w.description, o.reached = d, append(o.reached, Reached{w.id, w.paths})
 }
 
 // drop forgets a ward for good, which spends its hold.

@@ -127,6 +127,9 @@ func (c *Conn) receiveUnchecked(now mono.Time, _ path, datagram []byte) {
 	}
 }
 
+// Settled reports whether any RTP or RTCP has come from the peer.
+func (c *Conn) Settled() bool { return c.settled }
+
 func (c *Conn) authentic(now mono.Time, from path) {
 	if !c.settled {
 		c.settled = true

@@ -39,12 +39,13 @@ type Session struct {
 	peer          atomic.Pointer[Credentials] // remote's, until ICE is restarted
 	restartedFrom atomic.Value                // a string
 	owner         atomic.Pointer[shard]
-	unconnected   *time.Timer  // closes it at the connectLimit
-	refusing      atomic.Bool  // it is an idle standby
-	holding       atomic.Bool  // see HoldHandshake
-	checked       atomic.Bool  // see Checked
-	answeredAt    atomic.Int64 // see AnsweredAt
-	conn          Conn         // belongs to the owner
+	unconnected   *time.Timer   // closes it at the connectLimit
+	refusing      atomic.Bool   // it is an idle standby
+	holding       atomic.Bool   // see HoldHandshake
+	checked       atomic.Bool   // see Checked
+	renomination  atomic.Uint32 // see Renominate
+	answeredAt    atomic.Int64  // see AnsweredAt
+	conn          Conn          // belongs to the owner
 }
 
 // ID returns the session's unguessable name.

@@ -76,6 +76,21 @@ func (e *Endpoint) StandBy(id string, local Credentials, remote Remote, watcher 
 	return s, nil
 }
 
+// Restarted gives a standby the credentials of an ICE restart at the session's owner. It closes soon unless the viewer checks it with those.
+func (s *Session) Restarted(local, peer Credentials) {
+	s.Do(func(mono.Time) {
+		if c := &s.conn; c.standby != nil {
+			c.heard = 0
+			c.standby.timer.Reset(firstCheckWithin)
+		}
+		before := s.local.Swap(&local).Ufrag
+		s.peer.Store(&peer)
+		s.SetRestartedFrom(before)
+		s.endpoint.sessions.byUfrag.CompareAndDelete(before, s)
+		s.endpoint.sessions.byUfrag.Store(local.Ufrag, s)
+	})
+}
+
 // ExpectCheck tells a standby that the viewer has connected to its owner. It closes soon unless the viewer has checked it too.
 func (s *Session) ExpectCheck() {
 	if s.owner.Load() == nil {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"encoding/binary"
 	"errors"
 	"net/netip"
 	"time"
@@ -20,6 +21,16 @@ const (
 	// After controlFor, checks in the controlled role give the client its own role back, one every yieldGap until yieldUntil.
 	controlFor, yieldGap, yieldUntil = 5 * time.Second, time.Second, 7 * time.Second
 )
+
+const (
+	// attrNomination numbers a nomination, so that the latest wins whatever its pair's priority (draft-thatcher-ice-renomination-01). It has 24 bits.
+	attrNomination stun.AttrType = 0xC001
+	// nominationsPerRound is more than one takeover sends.
+	nominationsPerRound = 512
+)
+
+// Renominate has the session's takeover number its nominations, above those of any takeover with a lower round. Round zero numbers none.
+func (s *Session) Renominate(round uint32) { s.renomination.Store(round) }
 
 // Secrets let another edge go on with a session. They must travel only on encrypted links.
 type Secrets struct {
@@ -67,6 +78,7 @@ type takeover struct {
 	id          [stun.TransactionIDSize]byte
 	began       mono.Time
 	controlling bool
+	nominations uint32 // sent so far
 }
 
 // TakeOver turns a standby into a session that goes on from the given counts. The handler's first Tick follows once the viewer
@@ -159,7 +171,12 @@ func (c *Conn) startMedia(now mono.Time, from path) {
 func (c *Conn) role() []stun.Setter {
 	if c.takeover != nil && c.takeover.controlling {
 		const largest = "\xff\xff\xff\xff\xff\xff\xff\xff"
-		return []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlling, Value: []byte(largest)}, stun.RawAttribute{Type: stun.AttrUseCandidate}}
+		role := []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlling, Value: []byte(largest)}, stun.RawAttribute{Type: stun.AttrUseCandidate}}
+		if round := c.session.renomination.Load(); round > 0 {
+			c.takeover.nominations++ // Pion heeds a number once, and may not have checked the pair by then
+			role = append(role, stun.RawAttribute{Type: attrNomination, Value: binary.BigEndian.AppendUint32(nil, round*nominationsPerRound+c.takeover.nominations)})
+		}
+		return role
 	}
 	// libjuice refuses a tie-breaker of zero with error 400, and keeps its role. After a migration it must:
 	// if it took control again, it would fail once its first pair had been silent for 30 s.
