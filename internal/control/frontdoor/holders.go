@@ -30,8 +30,8 @@ type holding struct {
 	// revoked is the refusal for which the session was ended, or nil.
 	revoked   *signal.Refusal
 	revokedAt time.Time
-	endsAt   mono.Time // if it has one
-	renewal  uint32    // the highest number that the client has given one
+	endsAt    mono.Time // if it has one
+	renewal   uint32    // the highest number that the client has given one
 
 	// A viewer's next ticket needs these.
 	client string // as token.ClientID gives it
