@@ -24,6 +24,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
 - [A fleet with 2,000 streams does not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Failures that were seen once, and not traced](seen-once.md)
+- [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
+- [SRT frames of 1.5 MB or more are lost](srt-loses-large-frames.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
@@ -446,6 +448,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two common forms of AAC went on air silent](common-aac-was-silent.md)
 - [A ladder's ffmpeg was killed before an intra refresh could finish](ladder-killed-during-a-refresh.md)
 - [A ladder kept the size and frame rate of its first pictures](ladder-kept-its-first-format.md)
+- [A ladder dropped captions](ladder-dropped-captions.md)
 - [A burst cost a feed its standby for good](gateway-gave-up-its-standby.md)
 - [The gateway's readiness and refusals hid their causes](gateway-misreported-refusals.md)
 - [An unwatched stream whose video has not started can be listed first](unwatched-stream-without-video-listed-first.md)

@@ -15,7 +15,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | crowd-8 | The senders of a drained origin run into the doors' limit on publications, and are off the air for up to 7 s |
 | crowd-3 | An edge that sends 55% of its stated rate answers `full` to every viewer of a thin stream |
 | crowd-6 | At 1,600 HLS viewers on HTTP/2, a packager keeps breaking its earlier viewers' connections in the middle of requests, and refuses nobody |
-| gateway-6 | `--ladder` drops all of CC3 and delays CC1 at 59.94 frames a second |
 | gateway-14 | The player shows XDS and the text service as captions |
 | gateway-21 | A ladder holds three pictures back, which is 3 s for slides |
 | gateway-16 | SRT frames of 1.5 MB or more are lost, where the limit is 2.3 MB |

@@ -26,19 +26,21 @@ const (
 
 // child is one ffmpeg process. If the gateway dies, the process reads the end of its input and exits.
 type child struct {
-	queue   chan feed.Packet
-	shift   time.Duration // from the feed's clock to the child's
-	reached atomic.Int64  // the PTS of the first output's latest packet, on the feed's clock
-	yielded atomic.Bool   // there has been such a packet
-	kill    context.CancelFunc
-	exited  chan struct{} // closed once it has gone and emits nothing more
-	err     error         // why; set before exited is closed
+	queue    chan feed.Packet
+	captions []captionQueue // one for each output
+	shift    time.Duration  // from the feed's clock to the child's
+	reached  atomic.Int64   // the PTS of the first output's latest packet, on the feed's clock
+	yielded  atomic.Bool    // there has been such a packet
+	kill     context.CancelFunc
+	exited   chan struct{} // closed once it has gone and emits nothing more
+	err      error         // why; set before exited is closed
 }
 
 // startChild starts a process whose input will begin at the given time.
 func startChild(program Program, job Job, first time.Duration, emit func(output int, packet feed.Packet)) (*child, error) {
 	ctx, kill := context.WithCancel(context.Background())
 	c := &child{queue: make(chan feed.Packet, queuePackets), shift: clockStart - first, kill: kill, exited: make(chan struct{})}
+	c.captions = make([]captionQueue, len(job.outputs))
 	c.reached.Store(int64(first - clockStart))
 	cmd, complaints := program.command(ctx, job.arguments()), new(tail)
 	cmd.Stderr, cmd.WaitDelay = complaints, time.Second
@@ -63,7 +65,7 @@ func startChild(program Program, job Job, first time.Duration, emit func(output 
 		kill()
 		return nil, err
 	}
-	pumps.Go(func() { c.writeInput(ctx, job.newWriter(stdin)) })
+	pumps.Go(func() { c.writeInput(ctx, job.video, job.newWriter(stdin)) })
 	go func() {
 		_ = cmd.Wait() // the state says it
 		kill()
@@ -74,12 +76,17 @@ func startChild(program Program, job Job, first time.Duration, emit func(output 
 	return c, nil
 }
 
-func (c *child) writeInput(ctx context.Context, write func(feed.Packet) error) {
+func (c *child) writeInput(ctx context.Context, video feed.Codec, write func(feed.Packet) error) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case packet := <-c.queue:
+			if units := captionsOf(video, packet.Data); units != nil {
+				for i := range c.captions {
+					c.captions[i].add(caption{packet.PTS, units})
+				}
+			}
 			if packet.PTS += c.shift; write(packet) != nil {
 				return
 			}
@@ -98,6 +105,7 @@ func (c *child) readOutput(source feed.Source, output int, emit func(int, feed.P
 			c.reached.Store(int64(packet.PTS))
 			c.yielded.Store(true)
 		}
+		packet.Data = c.captions[output].insert(packet)
 		emit(output, packet)
 	}
 }

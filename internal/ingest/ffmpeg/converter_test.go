@@ -2,8 +2,10 @@ package ffmpeg
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -73,5 +75,70 @@ func TestAACInLATMIsConverted(t *testing.T) {
 	case <-converted:
 	case <-time.After(30 * time.Second):
 		t.Error("no Opus has come")
+	}
+}
+
+// makeLayer passes some small pictures through a ladder, each after an edit, and returns those that come out.
+func makeLayer(t *testing.T, rate string, pictures, wanted int, edit func(*feed.Packet)) (layer []feed.Packet) {
+	t.Helper()
+	program, err := Find(t.Context(), "ffmpeg", "libx264")
+	if err != nil {
+		t.Skip(err)
+	}
+	encode := "-v error -f lavfi -i testsrc2=s=160x90:r=" + rate + " -frames 200 -c:v libx264 -tune zerolatency -f mpegts -"
+	source := mpegts.NewReader(bytes.NewReader(testkit.Must(exec.CommandContext(t.Context(), string(program), strings.Fields(encode)...).Output())))
+	job, _ := Ladder{{90, 100}}.From(feed.H264)
+	made := make(chan feed.Packet, pictures)
+	converter := NewConverter(program, job, func(_ int, p feed.Packet) { made <- p }, slog.New(slog.DiscardHandler))
+	defer converter.Close()
+	for range pictures {
+		packet := testkit.Must(source.Read())
+		edit(&packet)
+		converter.Write(packet)
+	}
+	for patience := 30 * time.Second; len(layer) < wanted; patience = 5 * time.Second {
+		select {
+		case packet := <-made:
+			layer = append(layer, packet)
+		case <-time.After(patience):
+			return layer
+		}
+	}
+	return layer
+}
+
+func TestEachPictureOfALadderKeepsItsCaptions(t *testing.T) {
+	pairs := func(pts time.Duration) string { // one for each field
+		return fmt.Sprintf("\xb5\x00\x31GA94\x03\x42\xff\xfcAB\xfd%02d\xff", pts.Round(time.Millisecond).Milliseconds()%100)
+	}
+	layer := makeLayer(t, "60", 60, 50, func(p *feed.Packet) { p.Data = append(appendCaption(nil, []byte(pairs(p.PTS))), p.Data...) })
+	kept := slices.DeleteFunc(layer, func(p feed.Packet) bool {
+		return !bytes.Contains(p.Data, []byte(pairs(p.PTS))) || bytes.Count(p.Data, []byte("GA94")) != 1
+	})
+	if len(kept) != 50 {
+		t.Errorf("%d of 50 pictures have their captions", len(kept))
+	}
+}
+
+func TestCaptionsOfEachCodecBecomeTheSameUnit(t *testing.T) {
+	const want = "\x00\x00\x00\x01\x06\x04\x0d\xb5\x00\x31GA94\x03\x41\xff\xfcAB\x80"
+	for codec, picture := range map[feed.Codec]string{
+		feed.H264: "\x00\x00\x01\x06\x01\x01\x32" + want[5:], feed.HEVC: "\x00\x00\x01\x4e\x01" + want[5:], feed.MPEG2Video: "\x00\x00\x01\xb2GA94\x03\x41\xff\xfcAB",
+	} {
+		if got := captionsOf(codec, []byte(picture)); string(got) != want {
+			t.Errorf("%s gives %q", codec, got)
+		}
+	}
+}
+
+func TestALadderHoldsAtMostOneSlideBack(t *testing.T) {
+	if _, err := Find(t.Context(), "ffmpeg", "libx264"); err != nil {
+		t.Skip(err)
+	}
+	if testkit.Slow(t); testkit.ExpectFailure(t, `it holds [234] slides back`) {
+		return
+	}
+	if layer := makeLayer(t, "1", 20, 19, func(*feed.Packet) {}); len(layer) < 19 {
+		t.Errorf("it holds %d slides back", 20-len(layer))
 	}
 }

@@ -65,6 +65,9 @@ func (l Ladder) From(codec feed.Codec) (Job, bool) {
 		job.outputs = append(job.outputs, fmt.Sprintf("-map [out%d] -fps_mode passthrough -enc_time_base 1/90000"+
 			" -c:v libx264 -preset veryfast -tune zerolatency -threads 4 -profile:v high -bf 0 -crf 21 -maxrate %dk -bufsize %dk"+
 			" -g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames expr:isnan(prev_forced_t)+gte(t,prev_forced_t+1.995)", i, rung.Kbit, rung.Kbit/2))
+		if carriesCaptions(codec) {
+			job.outputs[i] += " -a53cc 0"
+		}
 	}
 	job.filters = fmt.Sprintf("-filter_complex_threads 2 -filter_complex yadif=deint=interlaced,split=%d%s%s", len(l), split, scales)
 	return job, known

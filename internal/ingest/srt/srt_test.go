@@ -2,6 +2,7 @@ package srt
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"testing"
@@ -78,17 +79,25 @@ func FuzzStreamID(f *testing.F) {
 	})
 }
 
-func TestAnEncodersPacketsCountAsTheyArrive(t *testing.T) {
-	listener := testkit.Must(Listen("127.0.0.1:0", "", 5*time.Second))
-	defer listener.Close()
+func connect(t *testing.T, latency time.Duration) (feed.Call, feed.Buffered, gosrt.Conn) {
+	t.Helper()
+	listener := testkit.Must(Listen("127.0.0.1:0", "", latency))
 	dialled := make(chan gosrt.Conn, 1)
 	go func() { dialled <- testkit.Must(gosrt.Dial("srt", listener.Addr().String(), gosrt.DefaultConfig())) }()
 	_, answer, err := listener.Next()
 	call := testkit.Must(testkit.Must(answer, err)())
 	source := testkit.Must(call.Accept()).(feed.Buffered)
-	defer call.End(t.Context(), nil)
 	encoder := <-dialled
-	defer encoder.Close()
+	t.Cleanup(func() {
+		encoder.Close()
+		call.End(t.Context(), nil)
+		listener.Close()
+	})
+	return call, source, encoder
+}
+
+func TestAnEncodersPacketsCountAsTheyArrive(t *testing.T) {
+	_, source, encoder := connect(t, 5*time.Second)
 	for began := time.Now(); time.Since(began) <= source.Silence(); time.Sleep(10 * time.Millisecond) {
 		if _, err := encoder.Write(make([]byte, 188)); err != nil || time.Since(began) > 30*time.Second {
 			t.Fatal("nothing has counted as arrived:", err)
@@ -114,5 +123,23 @@ func TestTheLibrarysOwnRefusalsAreReported(t *testing.T) {
 		}
 	case <-time.After(30 * time.Second):
 		t.Error("no refusal was reported")
+	}
+}
+
+// All of a frame's packets fall due at once, before the gateway can read one. See journal/bugs/srt-loses-large-frames.md.
+func TestAFrameOfTwoMegabytesFitsTheQueue(t *testing.T) {
+	if testkit.Slow(t); testkit.ExpectFailure(t, `only \d+ of 1500 packets were kept`) {
+		return
+	}
+	const packets, size = 1500, 7 * 188
+	accepted, _, encoder := connect(t, 120*time.Millisecond)
+	for range packets {
+		testkit.Must(encoder.Write(make([]byte, size)))
+		time.Sleep(100 * time.Microsecond)
+	}
+	time.Sleep(time.Second)
+	time.AfterFunc(time.Second, accepted.Interrupt)
+	if kept, _ := io.Copy(io.Discard, accepted.(io.Reader)); kept < packets*size {
+		t.Errorf("only %d of %d packets were kept", kept/size, packets)
 	}
 }

@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/base/statefile"
+	"spillway.example/spillway/internal/base/testkit"
 )
 
 // showRounds gives a tracker the same reports, of a whole fleet, in each second of a span.
@@ -136,4 +139,11 @@ func TestOriginsThatSeeDifferentSessionsDoNotOutbidEachOther(t *testing.T) {
 		pass(&far, &near, second)
 	}
 	expectSent(t, &near, 150, 0, "started 100, takeover 110")
+}
+
+func TestTheFileOfTheFirstReleaseOpens(t *testing.T) {
+	var restarted tracker
+	restarted.adopt(time.Unix(1799479200, 0), testkit.Must(statefile.File[[]History]{Path: "testdata/webhooks-0.7.0.json", Version: fileVersion}.Load()))
+	showRounds(&restarted, 1799479200, 1799479201, onAirSince(1799479200))
+	expectSent(t, &restarted, 1799479201, 0, "ended 1799479094 sender-lost, started 1799479200")
 }
