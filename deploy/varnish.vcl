@@ -5,7 +5,7 @@ vcl 4.1;
 import directors;
 import std;
 
-probe ready { .url = "/readyz"; .interval = 0.25s; .timeout = 1s; .window = 2; .threshold = 1; .initial = 1; }
+probe ready { .url = "/hls/readyz"; .interval = 0.25s; .timeout = 1s; .window = 2; .threshold = 1; .initial = 1; }
 backend packager1 { .host = "192.0.2.11:8080"; .probe = ready; .connect_timeout = 0.5s; }
 backend packager2 { .host = "192.0.2.12:8080"; .probe = ready; .connect_timeout = 0.5s; }
 # Any front doors. They check each viewer's token every 10 s.
@@ -28,6 +28,15 @@ sub vcl_recv {
         return (synth(404));
     }
     unset req.http.Cookie;
+    # The rules below know a token only in the query. Media needs none, and all viewers share its address.
+    if (req.http.Authorization ~ "(?i)^Bearer +[\w.~-]+$" && req.url ~ "^[^?]*(\.m3u8|/recordings|/access)(\?|$)" && req.url !~ "[?&]token=") {
+        if (req.url ~ "\?") {
+            set req.url = req.url + "&";
+        } else {
+            set req.url = req.url + "?";
+        }
+        set req.url = req.url + "token=" + regsub(req.http.Authorization, "^\S+ +", "");
+    }
     unset req.http.Authorization;
     if (req.restarts > 0) {
         set req.url = req.http.X-Playlist;

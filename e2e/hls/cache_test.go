@@ -284,3 +284,30 @@ func (c *crowd) measure(t *testing.T, packagers []*launch.Node) {
 		t.Errorf("the packagers serve %.0f requests a second", rates[0])
 	}
 }
+
+func TestTheCacheTakesABearerTokenAndServesReplaysWithoutAnOrigin(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, launch.Config{Packagers: 2, Record: t.TempDir()})
+	send(t, fleet, nil)
+	base := "http://" + startVarnish(t, fleet) + streamPath
+	statusOf := func(name, token string) int {
+		request := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, base+name, nil))
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	testkit.Eventually(t, patience, "the token is taken", func() bool { return statusOf("recorded-video0.m3u8", fleet.ViewToken) == http.StatusOK })
+	if status := statusOf("recorded-video0.m3u8", "guess"); status != http.StatusUnauthorized {
+		t.Errorf("a stranger gets %d", status)
+	}
+	kill(t, fleet.Node("origin-1"))
+	for _, node := range fleet.Role("packager") {
+		testkit.Eventually(t, patience, "the packager is unfed", func() bool { status, _ := get(node.HTTP + "/readyz"); return status != http.StatusOK })
+	}
+	time.Sleep(time.Second) // for the cache's probes
+	testkit.Eventually(t, patience, "the replay is served", func() bool { return statusOf("recorded-video0.m3u8?new", fleet.ViewToken) == http.StatusOK })
+}

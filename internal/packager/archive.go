@@ -116,9 +116,13 @@ func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
 	if c.Empty() {
 		return clip{}, signal.Refuse(signal.NotFound, "this packager has no recording of %v at that time", request.Stream)
 	}
-	if s := p.stream(request.Stream); s != nil && (to.IsZero() || whole.End().Before(to.Add(maxWait))) {
+	if !to.IsZero() && !whole.End().Before(to.Add(maxWait)) {
+		return c, nil
+	}
+	if s := p.stream(request.Stream); s != nil {
 		s.read(func(state *hls.Stream) { c.ended = state.Over(mono.Now()) })
 	}
+	c.ended = c.ended && !p.endings.mayGoOn(request.Stream, whole.End())
 	return c, nil
 }
 
@@ -130,6 +134,7 @@ func (p *Packager) recordedIndex(request frontdoor.PlaylistRequest) ([]byte, err
 	offers, err := fromDisk(p.archive, request.Stream.String()+"?"+keep(request.Query, "from", "to").Encode(), c.Offers)
 	query := keep(request.Query, "token", "from", "to")
 	query.Set(recorder, p.config.Name)
+	query.Set(signingKey, p.keys.currentName())
 	return hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
 		address := url.URL{Path: recordedPrefix + offer.Rendition.Playlist(), RawQuery: query.Encode()}
 		return address.String()
@@ -145,5 +150,5 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 	if p.config.RecordFor > 0 {
 		playlist.Slide(c.whole.NumberingOf(c.whole.Between(c.from, time.Time{}), rendition))
 	}
-	return playlist.Text(p.addresses(request.Stream)), nil
+	return playlist.Text(p.addresses(request)), nil
 }

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"time"
 
-	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hls"
@@ -33,15 +33,15 @@ func signature(key []byte, id media.StreamID, name string) string {
 }
 
 // addresses returns a function that gives the address of one of a stream's files, relative to its playlists.
-func (p *Packager) addresses(id media.StreamID) func(name string) string {
-	key := p.config.Ring.Keys(secret.Segments)[0]
-	return func(name string) string { return signature(key, id, name) + "/" + name }
+func (p *Packager) addresses(request frontdoor.PlaylistRequest) func(name string) string {
+	key := p.keys.named(request.Query.Get(signingKey))
+	return func(name string) string { return signature(key, request.Stream, name) + "/" + name }
 }
 
 // ServeFile implements frontdoor.Packager. A request for the next part is held until that is whole.
 func (p *Packager) ServeFile(w http.ResponseWriter, r *http.Request, id media.StreamID, shown, name string) (err error) {
 	signedWith := func(key []byte) bool { return hmac.Equal([]byte(shown), []byte(signature(key, id, name))) }
-	if !slices.ContainsFunc(p.config.Ring.Keys(secret.Segments), signedWith) {
+	if !slices.ContainsFunc(p.keys.all(), signedWith) {
 		return signal.Refuse(signal.Forbidden, "the address is not one that a playlist has given")
 	}
 	data, err := p.findFile(r.Context(), id, name)

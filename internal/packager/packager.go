@@ -29,6 +29,7 @@ import (
 type Config struct {
 	Name   string
 	Ring   *secret.Ring
+	Public bool           // viewers need no token
 	FFmpeg ffmpeg.Program // empty to offer no AAC
 	Record string         // the recordings' directory; empty to keep none
 	// RecordOnly has patterns, as for path.Match, of the broadcasts to record. Without any, all are.
@@ -60,6 +61,8 @@ type Packager struct {
 	recorder *recording.Recorder // nil without a directory
 	archive  *archive
 	demand   demand
+	endings  endings
+	keys     keys
 
 	inbox    mailbox.Box[func()]
 	room     inboxLimit
@@ -80,6 +83,7 @@ func New(config Config) (p *Packager, err error) {
 	p = &Packager{
 		config: config, wake: make(chan struct{}, 1), stop: func() {},
 		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{}, peers: map[string]*peer{},
+		endings: endings{doubted: map[media.StreamID]mono.Time{}}, keys: keys{ring: config.Ring, keepRetired: config.Public},
 	}
 	if config.Record != "" {
 		if p.recorder, err = recording.Open(config.Record, config.Log); err != nil {
@@ -111,6 +115,7 @@ func (p *Packager) run(ctx context.Context) {
 		case <-ticks:
 			p.wantRecorded()
 			p.forgetExpired()
+			p.endings.review(p.tree)
 			p.followFleet(ctx)
 			for _, s := range p.streams {
 				s.announce(func(state *hls.Stream) bool { return state.Tick(mono.Now()) || !state.Live() }) // its playlists may have ended by now
@@ -164,7 +169,12 @@ func (p *Packager) lose(id media.StreamID, why error) {
 }
 
 // End implements cascade.Sink.
-func (p *Packager) End(id media.StreamID) { p.post(func() { p.end(id) }) }
+func (p *Packager) End(id media.StreamID) {
+	p.post(func() {
+		p.endings.note(p.tree, id)
+		p.end(id)
+	})
+}
 
 func (p *Packager) add(id media.StreamID, frame *media.Frame, atOrigin time.Time) {
 	s, known := p.streams[id]

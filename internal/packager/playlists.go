@@ -107,6 +107,11 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	if err != nil {
 		return nil, signal.Refuse(signal.UnsupportedCodec, "%v", err)
 	}
+	if request.Query.Get("audio") == hls.AAC.String() {
+		soon, cancel := context.WithTimeout(ctx, hls.MaxSegmentLength.Duration())
+		s.await(soon, (*hls.Stream).GoodMomentForAAC)
+		cancel()
+	}
 	if offers[0].Rendition.IsVideo() {
 		offers = append(offers, p.commentaries(request, newest)...)
 	}
@@ -118,6 +123,7 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		address := url.URL{Path: offer.Rendition.Playlist()}
 		query := keep(request.Query, "token", continuous)
 		query.Set(lineage, offer.Lineage)
+		query.Set(signingKey, p.keys.currentName())
 		if offer.Commentary != "" {
 			address.Path = "../" + offer.Commentary + "/" + address.Path
 		}
@@ -189,13 +195,16 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	if progress == hls.Foreign {
 		return nil, signal.Refuse(signal.NotFound, "this packager cannot continue the playlist; ask another, or start again from index.m3u8")
 	}
+	if progress == hls.Stopped {
+		return nil, signal.Refuse(signal.NotFound, "the sender no longer sends this layer; take another, or start again from index.m3u8")
+	}
 	if progress == hls.TooFar {
 		return nil, signal.Refuse(signal.BadRequest, "_HLS_msn is more than two segments ahead of the playlist")
 	}
 	if request.Query.Get(continuous) == "1" {
 		playlist.DropDiscontinuities()
 	}
-	return playlist.Text(p.addresses(request.Stream)), nil
+	return playlist.Text(p.addresses(request)), nil
 }
 
 // readTarget reads the parameters of a blocking reload.

@@ -7,6 +7,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
+- [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
@@ -22,11 +23,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
+- [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
 - [A fleet with 2,000 streams does not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
 - [SRT frames of 1.5 MB or more are lost](srt-loses-large-frames.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
+- [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
@@ -58,10 +61,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
+- [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
 - [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
+- [Chromium's own player has sound and picture apart](native-player-is-out-of-step.md)
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
 - [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
@@ -124,6 +129,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender came and went unreported while an origin was silent](brief-sender-has-no-webhook.md)
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
 - [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
+- [The Varnish rules refuse a Bearer token](cache-drops-bearer-tokens.md)
+- [The Varnish rules refuse replays while no origin runs](cache-refuses-replays-without-an-origin.md)
 - [Behind a deep queue, catching up kept the fleet dark](catching-up-fills-a-queue.md)
 - [A certificate that no client accepts gets no warning](certificates-that-clients-reject.md)
 - [A good chain was refused, and a cut one taken](chain-misjudged.md)
@@ -142,6 +149,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One cut link darkened the viewers of a stream that still reached every edge](cut-darkens-other-streams.md)
 - [A cut edge connects a viewer without backups](cut-edge-connects-without-backups.md)
 - [A frame that its sender cut short went out as whole](cut-frame.md)
+- [A packager without a feed ends a live event's replay](cut-off-packager-ends-a-replay.md)
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
 - [A viewer on a nearly dead link counted as frozen only half of the time](dead-link-counted-as-playing.md)
@@ -363,6 +371,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge went back to a relay with a bad path every 3 s](return-to-a-bad-path.md)
 - [A pasted link revoked nobody](revocation-misread.md)
 - [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
+- [A rotation of the secret stops stock HLS players](rotation-changes-hls-addresses.md)
 - [RTMP's first parameter sets overwrote newer ones](rtmp-header-overwrites-sets.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
 - [An edge seated a viewer although it could not fetch one of its streams](seated-without-a-fetched-stream.md)

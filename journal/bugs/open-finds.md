@@ -14,7 +14,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | crowd-2 | A backup with a few viewers of a thick stream ends a quarter of a dead edge's thin sessions, although it has room for all |
 | crowd-8 | The senders of a drained origin run into the doors' limit on publications, and are off the air for up to 7 s |
 | crowd-3 | An edge that sends 55% of its stated rate answers `full` to every viewer of a thin stream |
-| crowd-6 | At 1,600 HLS viewers on HTTP/2, a packager keeps breaking its earlier viewers' connections in the middle of requests, and refuses nobody |
 | gateway-14 | The player shows XDS and the text service as captions |
 | gateway-21 | A ladder holds three pictures back, which is 3 s for slides |
 | gateway-16 | SRT frames of 1.5 MB or more are lost, where the limit is 2.3 MB |
@@ -24,16 +23,7 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | history-17 | N32 |
 | history-18 | N33 |
 | history-19 | N34 |
-| leads-14 | After a sender's break of about 2 s, some stock hls.js players freeze for 13 to 25 s. |
 | leads-16 | A draining node takes a new ffmpeg sender and then closes it, so its stream is off the air. |
-| leads-18 | The shipped Varnish rules refuse a good Bearer token. |
-| packager-5 | Stock HLS players freeze when a standby has fewer layers, or a layer or the audio stops |
-| packager-6 | Step 2 of a secret's rotation stops stock hls.js players |
-| packager-16 | Chromium's own player has sound and picture 1 s apart on a healthy stream |
-| packager-14 | A packager without a feed says that a live event's recording has ended |
-| packager-17 | The Varnish rules refuse replays while no origin runs |
-| packager-19 | A packager that is back at its address can still cause 404 (close to N67) |
-| state-24 | Step 2 of rotating the secret stops a stock hls.js player for good. |
 | tools-6 | Step 3 of a rotation voids the tickets of viewers who have no old token |
 | tools-7 | The rolling restart that is advised after step 3 drops our own clients |
 | web-2 | "The broadcast is full" for 40 s, with empty thumbnails. The ended stream's last frame reappears every 10 s. `?streams=late,game` never plays while `late` is not live, and a browser without WebRTC stays on "Reconnecting" |

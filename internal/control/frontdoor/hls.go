@@ -49,11 +49,22 @@ type PlaylistRequest struct {
 
 // routeHLS adds the /hls/ addresses. Their requests wait for parts, so they are counted apart from offers.
 func (d *Door) routeHLS() {
+	d.mux.HandleFunc("GET /hls/readyz", d.readyForHLS)
 	limits := newLimits()
 	d.routeWithin(limits, "/hls/{broadcast}/recordings", resource{http.MethodGet: d.listRecordings})
 	d.routeWithin(limits, "/hls/{broadcast}/{stream}/access", resource{http.MethodGet: d.checkAccess})
 	d.routeWithin(limits, "/hls/{broadcast}/{stream}/{name}", resource{http.MethodGet: d.servePlaylist})
 	d.routeWithin(limits, "/hls/{broadcast}/{stream}/{signature}/{name}", resource{http.MethodGet: d.serveSegment})
+}
+
+// readyForHLS tells a cache whether to ask here. Replays and the check of a token need no origin, so it asks for none.
+func (d *Door) readyForHLS(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	if d.config.Draining() {
+		signal.Refuse(signal.Draining, "the node is being emptied").Write(w)
+	} else if err := d.config.Tokens.Doubt(); err != nil {
+		signal.AsRefusal(err).Write(w)
+	}
 }
 
 var errNoPackager = signal.Refuse(signal.NotFound, "this node is no packager; GET /streams/{broadcast} lists those that the fleet has")

@@ -290,3 +290,28 @@ func TestAConnectionWhoseOfferAwaitsItsAnswerOutlastsIdleOnes(t *testing.T) {
 		return memory.total == connectionMemory
 	})
 }
+
+func TestNewcomersBreakNoRequestThatWaitsForTheServer(t *testing.T) {
+	if testkit.ExpectFailure(t, "the first viewer's connection was closed") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}
+		incoming := make(callers)
+		listener := Guard(server, incoming, Pace{})
+		go func() { _ = server.Serve(listener) }()
+		defer server.Close()
+		var viewers []net.Conn
+		for range connectionMemory/connectionSize + 1 {
+			viewer, accepted := net.Pipe()
+			incoming <- accepted
+			fmt.Fprint(viewer, "GET / HTTP/1.1\r\nHost: packager\r\n\r\n")
+			viewers = append(viewers, viewer)
+			synctest.Wait()
+		}
+		_ = viewers[0].SetReadDeadline(time.Now().Add(time.Second))
+		if _, err := viewers[0].Read(make([]byte, 1)); errors.Is(err, io.EOF) {
+			t.Error("the first viewer's connection was closed")
+		}
+	})
+}

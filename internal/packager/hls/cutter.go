@@ -18,6 +18,7 @@ type cutter struct {
 	prefix      string // of its file names
 	opened      func(*Segment)
 	closed      func(*Segment)
+	mayCut      func(media.Position) bool // if it is set, a keyframe begins a segment only where this allows
 
 	held    cmaf.Sample   // the newest sample, which waits because the next one gives its duration
 	init    *cmaf.Init    // of the latest keyframe
@@ -61,8 +62,8 @@ func (c *cutter) cutBefore(sample cmaf.Sample, lastOfSlot bool) {
 	if sample.Key() {
 		c.init = sample.Init
 	}
-	slot := slotOf(sample.Position)
-	if afterEmptySlot := slot > c.slot+1; slot > c.slot && (sample.Key() || lastOfSlot || afterEmptySlot) {
+	slot, key := slotOf(sample.Position), sample.Key() && (c.mayCut == nil || c.segment == nil || c.mayCut(sample.Position))
+	if afterEmptySlot := slot > c.slot+1; slot > c.slot && (key || lastOfSlot || afterEmptySlot) {
 		c.closeSegment(sample.Position, false)
 		c.openSegment(sample, true)
 	} else if c.segment == nil { // other packagers may have begun this slot's segment earlier, so its rest is only recorded

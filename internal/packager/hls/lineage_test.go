@@ -133,6 +133,18 @@ func TestAPlaylistOutlivesAChangeOfSenderWhileAPackagerIsDead(t *testing.T) {
 	w.expect(before, Reached)
 }
 
+func TestALineageOutlivesARestartBetweenTwoSenders(t *testing.T) {
+	if testkit.ExpectFailure(t, `packager 0 answers 3`) {
+		return
+	}
+	w := newWorld(t, takeover(6, 12), takeover(6, 12))
+	w.runTo(8)
+	before := w.packagers[0].Lineage(0)
+	w.packagers[1] = newPackager(w.packagers[1].name)
+	w.runTo(18)
+	w.expect(before, Reached)
+}
+
 func TestALineageOutlivesTheRestartOfEveryPackagerInTurn(t *testing.T) {
 	w := newWorld(t, takeover(17, 18), takeover(17, 18))
 	w.runTo(4)

@@ -10,6 +10,8 @@ import (
 const (
 	// A rendition has stopped once it is maxTrackLag behind the others. Video as a whole gets maxVideoLag, since a still screen sends few frames.
 	maxTrackLag, maxVideoLag = 3 * media.Second, 10 * media.Second
+	// maxLayerWait is how far a layer may fall behind another before its players are told to change.
+	maxLayerWait = 2 * maxTrackLag
 	// maxStartWait is how long a stream's first rendition waits for the others before it is offered without them.
 	maxStartWait = 4 * slotLength
 	// minRestartSkip covers the default trail. A trail that this sender states says nothing of one on the other side of a split.
@@ -101,6 +103,7 @@ const (
 	Reached
 	TooFar  // HLS has a server refuse to wait for more than two segments
 	Foreign // the packager cannot show that its playlist continues the lineage
+	Stopped // the sender goes on without the layer
 )
 
 // Progress says whether the rendition's playlist can be served in a lineage, and holds the target. One that has ended always does.
@@ -110,6 +113,8 @@ func (s *Stream) Progress(now mono.Time, r Rendition, lineage string, target Tar
 	switch w := s.tracks[r].window.from(held.From); {
 	case !known:
 		return Foreign
+	case r.IsVideo() && s.hasStopped(r):
+		return Stopped
 	case held.Pending || !w.playable() || w.last().Publication != all.Change.Publication:
 		return Waiting
 	case s.Over(now) || w.has(target.Number, target.Part):
@@ -118,6 +123,16 @@ func (s *Stream) Progress(now mono.Time, r Rendition, lineage string, target Tar
 		return TooFar
 	}
 	return Waiting
+}
+
+// hasStopped reports whether the video has gone on without a layer for longer than its players should wait.
+func (s *Stream) hasStopped(r Rendition) bool {
+	for layer := range Opus {
+		if s.tracks[layer].publication == s.publication.Name && s.tracks[layer].newest-max(s.tracks[r].newest, s.steadyFrom) > maxLayerWait {
+			return true
+		}
+	}
+	return false
 }
 
 // Playlist returns that of a rendition whose Progress is Reached.

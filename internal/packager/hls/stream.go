@@ -34,18 +34,19 @@ type Stream struct {
 	// Lost is called for each frame of an H.264 stream that no segment will have, and once for each run of frames that the stream has missed.
 	Lost func(why error)
 
-	tracks      [Renditions]track
-	publication media.Publication
-	lag         time.Duration        // as the latest frame states it
-	source      string               // the publication's name, as file names have it
-	slot        int64                // the latest that a frame has reached
-	slotBytes   int                  // that have come since
-	unsupported error                // why the publication's video cannot be packaged
-	unreadable  error                // of the publication's latest picture that could not be read
-	hasPictures bool                 // some keyframe of the publication could be read
-	ahead       time.Duration        // as in Segment
-	endedAt     mono.Time            // zero while it has a sender
-	heardAt     map[string]mono.Time // the other packagers that have lately spoken of it
+	tracks       [Renditions]track
+	publication  media.Publication
+	lag          time.Duration        // as the latest frame states it
+	source       string               // the publication's name, as file names have it
+	slot         int64                // the latest that a frame has reached
+	firstPicture media.Position       // of the publication; zero if it has had none
+	steadyFrom   media.Position       // every slot since has had a frame of the publication
+	slotBytes    int                  // that have come since
+	unsupported  error                // why the publication's video cannot be packaged
+	unreadable   error                // of the publication's latest picture that could not be read
+	ahead        time.Duration        // as in Segment
+	endedAt      mono.Time            // zero while it has a sender
+	heardAt      map[string]mono.Time // the other packagers that have lately spoken of it
 }
 
 // NewStream returns a stream that passes each segment to closed once it is whole.
@@ -58,6 +59,7 @@ func NewStream(closed func(*Segment)) *Stream {
 	for r := range Renditions {
 		s.tracks[r] = track{rendition: r, closed: stamp, lost: func(why error) { s.Lost(why) }}
 	}
+	s.tracks[AAC].mayCut = s.videoHasBegunSlot
 	return s
 }
 
@@ -68,6 +70,9 @@ func (s *Stream) Add(frame *media.Frame) {
 	}
 	s.lag = frame.Publication.Lag
 	if slot := slotOf(frame.Position); slot > s.slot {
+		if slot > s.slot+1 {
+			s.steadyFrom = frame.Position
+		}
 		s.slot, s.slotBytes = slot, 0
 	}
 	switch s.slotBytes += frame.Size(); {
@@ -94,14 +99,16 @@ func (s *Stream) addPicture(frame *media.Frame) {
 		s.Lost(err)
 		return
 	}
-	s.hasPictures = s.hasPictures || sample.Key()
+	if s.firstPicture == 0 && sample.Key() {
+		s.firstPicture = sample.Position
+	}
 	t.add(s.publication, s.source, sample, frame.AfterLoss)
 }
 
 func (s *Stream) begin(first *media.Frame) {
 	s.finishTracks()
 	s.publication, s.source, s.unsupported = first.Publication, fmt.Sprintf("%08x", first.Publication.Name), nil
-	s.slot, s.slotBytes, s.unreadable, s.hasPictures, s.ahead = 0, 0, nil, false, 0
+	s.slot, s.slotBytes, s.unreadable, s.firstPicture, s.ahead = 0, 0, nil, 0, 0
 	for r := range s.tracks {
 		s.tracks[r].skippedTo = 0
 	}
@@ -128,13 +135,6 @@ func (s *Stream) addOpus(frame *media.Frame) {
 	t.add(s.publication, s.source, cmaf.Opus(frame.Position, frame.Payloads[0]), frame.AfterLoss)
 }
 
-// AddAAC takes what an encoder has made of the current publication's audio. Two encoders give different bytes, so each needs a name of its own.
-func (s *Stream) AddAAC(encoder string, sample cmaf.Sample) {
-	if t := &s.tracks[AAC]; s.unsupported == nil && (t.cutter == nil || sample.Position > t.newest) {
-		t.add(s.publication, encoder, sample, t.cutter != nil && sample.Position > t.cutter.held.End()+maxAACJitter)
-	}
-}
-
 // End notes that the sender has left. Another may still follow.
 func (s *Stream) End(now mono.Time) {
 	s.finishTracks()
@@ -158,7 +158,7 @@ func (s *Stream) Expired(now mono.Time) bool { return !s.Live() && now.Sub(s.end
 
 // Unsupported returns why the stream cannot be packaged, or nil if it can.
 func (s *Stream) Unsupported() error {
-	if s.unsupported == nil && !s.hasPictures {
+	if s.unsupported == nil && s.firstPicture == 0 {
 		return s.unreadable
 	}
 	return s.unsupported

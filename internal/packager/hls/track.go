@@ -18,6 +18,7 @@ type track struct {
 	rendition Rendition
 	closed    func(*Segment)
 	lost      func(why error)
+	mayCut    func(media.Position) bool // as in cutter
 
 	publication media.PublicationName // of its latest run
 
@@ -74,7 +75,7 @@ func (t *track) begin(publication media.Publication, source string, first cmaf.S
 	previous := t.newest
 	t.cutter = &cutter{
 		rendition: t.rendition, publication: publication, prefix: t.rendition.String() + "-" + source,
-		opened: func(segment *Segment) { t.open(segment, previous) }, closed: t.closed,
+		opened: func(segment *Segment) { t.open(segment, previous) }, closed: t.closed, mayCut: t.mayCut,
 	}
 	t.cutter.begin(first, afterLoss)
 }

@@ -1,0 +1,49 @@
+package hls
+
+import (
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
+)
+
+// A browser's own player, which gets AAC, starts its first segments of audio and video together, whatever their timestamps say.
+// So AAC begins and is cut where the video is. Opus cannot be: all packagers must cut it alike, in whatever order they get audio and video.
+
+// AddAAC takes what an encoder has made of the current publication's audio. Two encoders give different bytes, so each needs a name of its own.
+func (s *Stream) AddAAC(encoder string, sample cmaf.Sample) {
+	t := &s.tracks[AAC]
+	if s.unsupported != nil || t.cutter != nil && sample.Position <= t.newest {
+		return
+	}
+	if t.publication != s.publication.Name && s.firstPicture > t.newest && sample.Position-s.firstPicture <= maxSilence {
+		for _, silence := range cmaf.AACInit.Silence(s.firstPicture, sample.Position) {
+			t.add(s.publication, encoder, silence, false)
+		}
+		t.add(s.publication, encoder, sample, false)
+		return
+	}
+	t.add(s.publication, encoder, sample, t.cutter != nil && sample.Position > t.cutter.held.End()+maxAACJitter)
+}
+
+// videoHasBegunSlot reports whether the lowest layer that runs has begun a slot's segment by a position. Without video it has.
+func (s *Stream) videoHasBegunSlot(position media.Position) bool {
+	for layer := range Opus {
+		if t := &s.tracks[layer]; t.cutter != nil && position-t.newest < slotLength {
+			start := t.keyAt // its segment is opened only at the next picture
+			if open := t.cutter.segment; open != nil && slotOf(open.Start) == slotOf(position) {
+				start = open.Start
+			}
+			return slotOf(start) > slotOf(position) || slotOf(start) == slotOf(position) && start <= position
+		}
+	}
+	return true
+}
+
+// GoodMomentForAAC reports whether a player that now reads the playlists of video and AAC will find the same segments in both, because both have just begun one.
+func (s *Stream) GoodMomentForAAC() bool {
+	running := s.running()
+	if !s.Live() || s.AudioOnly() || running[len(running)-1].rendition != AAC {
+		return true
+	}
+	video, audio := running[0].window, s.tracks[AAC].window
+	return len(video) > 0 && len(audio) > 0 && video.last().number == audio.last().number && len(audio.last().parts) == 0
+}
