@@ -19,6 +19,8 @@ import (
 func init() {
 	schedules["outlive-faults"] = schedule{outliveFaults, 12}
 	schedules["outlive-overlaps"] = schedule{outliveOverlaps, 20}
+	schedules["outlive-a-join-at-a-new-edge"] = schedule{outliveAJoinAtANewEdge, 4}
+	schedules["outlive-an-outage-in-a-drain"] = schedule{viewerHasAnOutageInADrain, 6}
 	schedules["outlive-a-cut"] = schedule{outliveACut, 8}
 	schedules["outlive-a-join-in-a-restart"] = schedule{outliveAJoinInARestart, 4}
 	schedules["outlive-a-backups-restart"] = schedule{backupRestartsDuringAJoin, 4}
@@ -225,4 +227,30 @@ func loneViewerHasOutages(w *world) {
 		time.Sleep(resumeWithin)
 		w.expect(crowd, 0, "has left its healthy edge", func(v *watcher) bool { return hasMigrated(v) || !v.watchesAt(now()) })
 	}
+}
+
+// viewerHasAnOutageInADrain has a session handed over unheard. It must stay at its heir when its link is back.
+func viewerHasAnOutageInADrain(w *world) {
+	w.startMigrating(3)
+	crowd := w.seatOn(w.edges[0], 4)[1:2] // the first is a witness
+	client := crowd[0].machine
+	w.network.Lost = func(from, to *simnet.Machine) bool { return from == client || to == client }
+	w.drain(w.edges[0])
+	time.Sleep(between(w, 3*time.Second, 3500*time.Millisecond))
+	w.network.Lost, w.sender.keyDue = w.isCut, true
+	time.Sleep(resumeWithin)
+	if covered := w.totals().Covered; covered != 4 || !crowd[0].watchesAt(now()) {
+		w.failf("%d of 4 sessions still have a higher edge, and the viewer watches: %v", covered, crowd[0].watchesAt(now()))
+	}
+}
+
+// outliveAJoinAtANewEdge has viewers come while an edge starts that is far from its backups.
+func outliveAJoinAtANewEdge(w *world) {
+	w.startMigrating(3, func(l *layout) { l.doors, l.path.Delay = 1, between(w, 12*time.Millisecond, 25*time.Millisecond) })
+	w.kill(w.edges[0])()
+	crowd := w.arrive(40, 2*time.Second)
+	for _, v := range crowd {
+		v.stock, v.query = true, "?edge=edge-1"
+	}
+	w.expectLiveness(crowd)
 }

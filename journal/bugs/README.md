@@ -282,6 +282,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Half of ffmpeg 8.0's starts failed with a bad certificate](negative-serial.md)
 - [One lost keyframe request kept a sender off the air for good](never-asked-again.md)
 - [A door that had not met its fleet said that sessions did not exist](new-door-denied-sessions.md)
+- [A restarted edge's first viewers get no backups](new-edge-gives-no-backups.md)
 - [An edge's viewers get no backups in its first half second](new-edge-has-no-backups.md)
 - [A new relay had nothing from before its fetch](new-relay-lacked-earlier-chunks.md)
 - [Newcomers go to an edge that no viewer reaches](newcomers-go-to-an-unreached-edge.md)

@@ -10,4 +10,7 @@ Found by: `faults/far-zones`
 
 **What might help.** A lease that grows with the round trip, for a second backup in another zone. That was not tried. The scenario's threshold was left as it is.
 
+A model tester showed it with two zones under 1 ms apart, as history-15 of f187c207. There a backup in the other zone would not help. Each zone has a feed, and neither can tell the other's loss from a cut.
+So either the owner goes on alone or the backup does, and [the panel](../arbiters.md) favours the owner. With arbiters in a third zone it would help, at the cost of a round trip between zones in every stock client's join.
+
 **Test.** `TestKnownIssues/a-lost-zone-is-not-covered`.

@@ -9,3 +9,4 @@ With one arbiter, two failures were enough. With [a panel](../arbiters.md), the 
 
 It still happens when the backup fails with three of four origins and relays, or with one of two and every tie-breaker.
 The known issue `a-backup-fails-with-most-of-its-arbiters` in `internal/sim` shows it by killing three of five nodes, and `migrate-stranded` checks the fallback.
+A model tester needed the death of four of six nodes for it, in history-18 of f187c207.

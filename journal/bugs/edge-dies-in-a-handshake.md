@@ -54,7 +54,7 @@ The lab's stock viewers used to give a silent handshake up after 1.5 s, like our
 The edge's own alert does rest on a connected client's ignoring plain text (RFC 6347, 4.1), in one case: a backup has got the keys and taken over, but its grant never reached the edge.
 We patched edges to send every connected client that alert. Chromium, Firefox, GStreamer, Pion and libdatachannel all played on, through a kill and a drain. That trial ran on two cores, and GStreamer's audio gap at the kill was 1.4 s.
 
-**What is left.** The viewer has no video until its page asks again. Our own clients' handshakes are not held, since they ask again. Nor are those of passive viewers, which `a-passive-client-connects-too-soon` in `TestKnownIssues` shows.
+**What is left.** The viewer has no video until its page asks again. Our own clients' handshakes are not held, since they ask again. Nor are those of passive viewers, which `a-passive-client-connects-too-soon` in `TestKnownIssues` shows (history-10 of f187c207). Such a client sends the last flight itself, and Pion exports no keys before that has come.
 If one backup is cut from the other edges and the edge dies within 0.3 s, that backup can abort a session which the other has taken over (history-11 of f187c207). The client ignores the alert and plays on, but follows the nomination, so its consent checks go unanswered. The known issue `a-cut-backup-aborts-a-migrated-session` holds that.
 
 **Tests.** The schedules whose names end in `handshake` and `cut-edge-answers-offers` in `sim`, `TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt`, and `TestStockClientsLearnThatTheirEdgeDiedInTheHandshake` with `SPILLWAY_TEST_HANDSHAKES=1`.

@@ -4,7 +4,7 @@ State: fixed
 
 Found by: a model tester of clients
 
-The find is connect-1 of f187c207. Two outages of 3 s moved a Firefox viewer to its highest edge, whose death then ended the session.
+The find is connect-1 of f187c207. Two outages of 3 s moved a Firefox viewer to its highest edge, whose death then ended the session. In heir-2, an outage during a drain did the same.
 
 **Cause.** An edge whose only viewer is silent takes itself for cut off.
 
@@ -13,4 +13,4 @@ and keeps a stock viewer who has answered its own check. With the wait alone, 1 
 
 **Cost.** Such an edge that really is cut off hands its stock viewers over 0.3 s later.
 
-**Test.** The schedule `outlive-own-outages`.
+**Test.** The schedules `outlive-own-outages` and `outlive-an-outage-in-a-drain`.

@@ -12,6 +12,9 @@ import (
 // introduceWithin is how long a viewer's answer waits for its backups.
 const introduceWithin = maxRoundTrip + 20*time.Millisecond
 
+// firstCallWithin adds the round trips of TCP and TLS.
+const firstCallWithin = introduceWithin + 2*maxRoundTrip
+
 // returnWithin is how long an edge that has left is expected back.
 const returnWithin = time.Minute
 
@@ -87,7 +90,7 @@ func (s *Service) awaitNewEdges() (waited bool) {
 		s.kick()
 	}
 	isUntried := func(p *peer) bool { return p.health == untried }
-	for until := c.changedAt.Add(introduceWithin); mono.Now() < until && (unread() || slices.ContainsFunc(c.edges, isUntried)); waited = true {
+	for until := c.changedAt.Add(firstCallWithin); mono.Now() < until && (unread() || slices.ContainsFunc(c.edges, isUntried)); waited = true {
 		s.mu.Unlock()
 		time.Sleep(leastCallGap)
 		s.mu.Lock()

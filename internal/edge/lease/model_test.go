@@ -19,6 +19,8 @@ import (
 // No step is ever forced. A node that is killed or paused is one that takes no step, for good or for a while, and a cut is
 // a row of lost calls. Either side may claim a pact at any moment, which covers every choice of timeouts. A call may
 // succeed, lose its reply, or have its request or its reply held up and delivered at any later time, even repeatedly.
+// An owner may hand over at any moment, which covers every verdict on a proposal. An edge may be told of the session anew
+// at any moment, which covers a recall and its late copies.
 
 var (
 	mostTerms   = flag.Int("terms", 1, "how often the model's clock may advance")
@@ -125,6 +127,8 @@ const (
 	needsNoArbiter
 	reusesHoldName
 	sendsAfterHandOver
+	takesATransferBack   // the owner goes on once it has won the heir's pact
+	acceptsALateTransfer // a copy of one that the edge has had
 	needsNoSuccession
 	enrolsUnannounced
 	handsOverFromTwoPacts
@@ -286,7 +290,7 @@ func (m *model) serve(c call) call {
 	case successionClaim:
 		c.caller, c.winner = m.arbiters[c.arbiter], m.heirVotes[c.arbiter][pairs[c.pair].owner].Claim(pact, c.caller)
 	case transfer:
-		if named && e.hold.Accept() {
+		if named && (e.hold.Accept() || m.flaw == acceptsALateTransfer && m.migrations < tenures-1) {
 			m.migrate(e, c.terms.Limit, c.sentAt)
 		}
 	default:
@@ -372,6 +376,7 @@ func (m *model) settle(p int) {
 	switch e, o := &m.edges[pairs[p].owner], &m.owners[p]; {
 	case o.State() == Won:
 		e.budget.Free(rankOf(p), o.Pact())
+		e.owns = e.owns || m.flaw == takesATransferBack && m.wire[e.tenure].stopped
 	case o.State() == Lost && e.budget.Pact(rankOf(p)) == o.Pact():
 		e.owns = false
 	}
@@ -589,6 +594,7 @@ func TestNoInterleavingReusesAnIndexOrRepeatsAFrame(t *testing.T) {
 		mixes = []mix{
 			{"one", false, 1, 1, 0}, {"one", false, 2, 0, 0}, {"one", false, 1, 0, 2}, {"none", false, 1, 0, 1}, {"tie-breaker", false, 1, 0, 0},
 			{"one", true, 0, 0, 0},
+			{"one", false, 0, 2, 2}, // hand-overs and recalls, with late copies of their calls
 		}
 	}
 	if *mostPacts >= 0 {
@@ -612,7 +618,7 @@ func TestTheSearchFindsEachBrokenRule(t *testing.T) {
 		switch {
 		case f == restartsUnderOldName:
 			x.mishaps = 1
-		case f == reusesHoldName:
+		case f == reusesHoldName, f == acceptsALateTransfer:
 			x.pacts, x.mishaps, x.holds = 0, 1, 1
 		case f == enrolsUnannounced:
 			x.pacts = 2

@@ -135,6 +135,9 @@ func (c *Conn) checked(now mono.Time, r route, nominated bool) {
 		return
 	}
 	c.session.checked.Store(true)
+	if c.standby != nil && c.standby.outdated {
+		c.dropOutdatedRoutes(r)
+	}
 	c.remember(r)
 	if c.standby != nil {
 		c.heard = now

@@ -31,10 +31,11 @@ const (
 
 // standby is the state of a Conn from StandBy until the viewer has answered a takeover.
 type standby struct {
-	id      [stun.TransactionIDSize]byte // of the latest keepalive
-	drawnAt mono.Time                    // when that id was
-	timer   *time.Timer
-	watcher StandbyWatcher
+	id       [stun.TransactionIDSize]byte // of the latest keepalive
+	drawnAt  mono.Time                    // when that id was
+	timer    *time.Timer
+	watcher  StandbyWatcher
+	outdated bool // its routes are from before an ICE restart
 }
 
 // StandbyWatcher hears what becomes of a standby. The owning shard calls it.
@@ -80,7 +81,7 @@ func (e *Endpoint) StandBy(id string, local Credentials, remote Remote, watcher 
 func (s *Session) Restarted(local, peer Credentials) {
 	s.Do(func(mono.Time) {
 		if c := &s.conn; c.standby != nil {
-			c.heard = 0
+			c.heard, c.standby.outdated = 0, true
 			c.standby.timer.Reset(firstCheckWithin)
 		}
 		before := s.local.Swap(&local).Ufrag
@@ -89,6 +90,16 @@ func (s *Session) Restarted(local, peer Credentials) {
 		s.endpoint.sessions.byUfrag.CompareAndDelete(before, s)
 		s.endpoint.sessions.byUfrag.Store(local.Ufrag, s)
 	})
+}
+
+// dropOutdatedRoutes keeps only the route of the first check after an ICE restart. Browsers restart on new sockets.
+func (c *Conn) dropOutdatedRoutes(fresh route) {
+	for _, r := range c.routes {
+		if r != fresh {
+			r.remove(c.session)
+		}
+	}
+	c.routes, c.standby.outdated = nil, false
 }
 
 // ExpectCheck tells a standby that the viewer has connected to its owner. It closes soon unless the viewer has checked it too.
