@@ -171,6 +171,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 			conn.Check()
 		}
 		v.serveInterim(now, conn)
+		cover.NoteSeated(v.seating.seated.Load())
 		v.guardKeyframes()
 		v.exerciseSSRCs(now)
 	}

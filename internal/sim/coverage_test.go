@@ -20,6 +20,7 @@ func init() {
 	schedules["cover-past-an-unheard-arbiter"] = schedule{backupIsCutFromAnArbiter, 4}
 	schedules["cover-against-relays"] = schedule{edgeIsCutOffWithTwoRelays, 6}
 	schedules["migrate-below-in-a-split"] = schedule{selectedEdgeIsCutOffWithAFeed, 4}
+	schedules["hand-over-past-vanished-viewers"] = schedule{edgeLosesItsFeedAfterViewersVanish, 4}
 	addKnownIssue("half-of-the-fleet-dies", twoOfFourNodesDie, `died with half of the fleet`)
 }
 
@@ -67,8 +68,7 @@ func onlyALowerEdgeIsLeft(w *world) {
 func backupIsCutFromAnArbiter(w *world) {
 	w.startAtFirstOrigin(2, 2)
 	crowd := w.seatOn(w.edges[0], 4)
-	a, b := w.edges[1].machine, w.origins[1].machine
-	w.network.Lost = func(from, to *simnet.Machine) bool { return from == a && to == b || from == b && to == a }
+	w.cutLink(w.edges[1], w.origins[1])
 	time.Sleep(between(w, 5*time.Second, 30*time.Second))
 	if covered := w.totals().Covered; covered != len(crowd) {
 		w.failf("%d of %d sessions are covered", covered, len(crowd))
@@ -125,5 +125,29 @@ func selectedEdgeIsCutOffWithAFeed(w *world) {
 	time.Sleep(resumeWithin)
 	if w.expectGaps(crowd, began, resumeWithin, resumeWithin); refusals > 0 {
 		w.failf("the edge gave up sessions that live, and refused %d checks", refusals)
+	}
+}
+
+// edgeLosesItsFeedAfterViewersVanish has a backup with room for those who are left. The others must neither count as covered, nor take its seats.
+func edgeLosesItsFeedAfterViewersVanish(w *world) {
+	w.startMigrating(2, func(l *layout) { l.origins, l.relays, l.seats = 1, 0, 24 })
+	crowd := w.seatOn(w.edges[0], 24)
+	w.seatOn(w.edges[1], 20)
+	w.vanish(crowd[6:])
+	time.Sleep(3 * time.Second)
+	if totals := w.totals(); totals.Covered != totals.Viewers {
+		w.failf("%d of %d viewers are covered", totals.Covered, totals.Viewers)
+	}
+	began := now()
+	w.fail(w.edges[0], "loses its feed", nil)
+	w.cutLink(w.edges[0], w.origins[0])
+	time.Sleep(resumeWithin)
+	w.expectGaps(crowd[:6], began, longestStall, 2*time.Second)
+}
+
+// cutLink loses all packets between two nodes, and no others.
+func (w *world) cutLink(a, b *server) {
+	w.network.Lost = func(from, to *simnet.Machine) bool {
+		return from == a.machine && to == b.machine || from == b.machine && to == a.machine
 	}
 }

@@ -194,8 +194,7 @@ func newcomersMeetAnUnreachedEdge(w *world) {
 func backupLacksAStream(w *world) {
 	w.startAtFirstOrigin(2, 3)
 	w.publishAs(media.StreamID{Broadcast: broadcast, Stream: "cam"}, "?origin=origin-2")
-	a, b := w.edges[1].machine, w.origins[0].machine
-	w.network.Lost = func(from, to *simnet.Machine) bool { return from == a && to == b || from == b && to == a }
+	w.cutLink(w.edges[1], w.origins[0])
 	time.Sleep(between(w, 4*time.Second, 12*time.Second))
 	crowd := w.arrive(8, time.Second)
 	for _, v := range crowd {

@@ -8,7 +8,7 @@ The finds are state-11 of f187c207, and the counts in night-3, leads-6 and conne
 
 **Cause.** A session counted once a backup had its keys and there was an arbiter. That ignored the backup's room and feed, whether it reached the arbiters, and whether the client would select it.
 
-**Fix.** `backup/coverage.go` asks `lineup.takes`, as the choice of an heir does, and shares each backup's room out. Stock sessions that have only lower places left are counted apart.
+**Fix.** `backup/coverage.go` asks `lineup.takes`, as the choice of an heir does, and shares each backup's room out. Stock sessions that have only lower places left are counted apart. Silent viewers, who have no seat, are left out (heir-4).
 
 **Cost.** Each report and scrape looks over the edge's sessions once.
 

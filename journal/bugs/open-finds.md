@@ -17,7 +17,6 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | gateway-14 | The player shows XDS and the text service as captions |
 | gateway-21 | A ladder holds three pictures back, which is 3 s for slides |
 | gateway-16 | SRT frames of 1.5 MB or more are lost, where the limit is 2.3 MB |
-| history-12 | N13 |
 | leads-16 | A draining node takes a new ffmpeg sender and then closes it, so its stream is off the air. |
 | tools-6 | Step 3 of a rotation voids the tickets of viewers who have no old token |
 | tools-7 | The rolling restart that is advised after step 3 drops our own clients |

@@ -45,6 +45,7 @@ type Cover struct {
 	upkeepAt   mono.Time
 	upkeepFrom uint64 // the count of sealed packets at which the next lease is due
 	interim    bool   // as of the last look at the lineup
+	unseated   bool   // its viewer is silent, and so is not counted
 	worn       bool   // it has been taken over lease.MaxJumps times
 
 	leases *leases // nil if the edge takes no part in migrations
@@ -100,7 +101,7 @@ func (c *Cover) readPacts() (until mono.Time, spent uint64, won bool) {
 
 func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 	l := c.leases
-	c.upkeepAt = l.upkeep(now, conn, session)
+	c.upkeepAt = l.upkeep(now, conn, session, !c.unseated)
 	c.upkeepFrom, c.limit = l.budget.DueAt(now.Sub(l.askedAt)), l.budget.Limit()
 	bounds := transport.Lease{Packets: c.limit}
 	for r, b := range l.bonds {
@@ -111,6 +112,13 @@ func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 	conn.SetLease(bounds)
 	if !l.budget.Replaced(l.awaited) {
 		c.limit = 0
+	}
+}
+
+// NoteSeated says whether the viewer holds a seat. Only then does it count as covered.
+func (c *Cover) NoteSeated(seated bool) {
+	if seated == c.unseated {
+		c.unseated, c.upkeepAt = !seated, 0
 	}
 }
 

@@ -8,27 +8,34 @@ import (
 
 // This file is a backup's answer to the proposals of proposal.go.
 
-// promise is a seat that this edge keeps for a session which may be handed to it.
+// promise is this edge's record of a session which may be handed to it.
 type promise struct {
 	since, until mono.Time
 	probeAt      mono.Time // when to check the viewer again
+	hasSeat      bool
 }
 
 // judge gives a verdict on each proposal. The edge has room for so many sessions besides those that are arriving.
+// It keeps no seat for a viewer who has yet to answer, and may be gone.
 func (s *Service) judge(now mono.Time, proposals []Proposal, room int, verdicts []Verdict) {
-	if len(proposals) > 0 {
-		s.dropLapsedPromises(now)
+	if len(proposals) == 0 {
+		return
+	}
+	s.dropLapsedPromises(now)
+	for _, kept := range s.promises {
+		room -= rank(kept.hasSeat)
 	}
 	for i, p := range proposals {
-		w := s.ward(p.Hold)
-		if w == nil || w.paths == nil {
+		w, kept := s.ward(p.Hold), s.promises[p.Hold]
+		if kept == nil {
+			kept = &promise{since: now}
+		}
+		if w == nil || w.paths == nil || !kept.hasSeat && room <= 0 {
 			continue
 		}
-		if s.promises[p.Hold] == nil && len(s.promises) < room {
-			s.promises[p.Hold] = &promise{since: now}
-		}
-		if kept := s.promises[p.Hold]; kept != nil {
-			kept.until, verdicts[i] = now.Add(promiseTime), s.verdict(now, w, p, kept)
+		s.promises[p.Hold], kept.until, verdicts[i] = kept, now.Add(promiseTime), s.verdict(now, w, p, kept)
+		if verdicts[i] > Unheard && !kept.hasSeat {
+			kept.hasSeat, room = true, room-1
 		}
 	}
 }

@@ -42,7 +42,7 @@ type leases struct {
 }
 
 // upkeep does all that is due, and returns when to call it again.
-func (l *leases) upkeep(now mono.Time, conn Conn, session Session) mono.Time {
+func (l *leases) upkeep(now mono.Time, conn Conn, session Session, seated bool) mono.Time {
 	owned := l.follow()
 	for r := range lease.Rank(lease.MaxBackups) {
 		l.readGrants(now, r)
@@ -62,7 +62,7 @@ func (l *leases) upkeep(now mono.Time, conn Conn, session Session) mono.Time {
 			lineup := b.session.lineup.Load()
 			if lineup.Places[b.place].Paths == nil {
 				next = min(next, now.Add(upkeepInterval))
-			} else if l.keyed[r] == b {
+			} else if l.keyed[r] == b && seated {
 				leased, l.covered = b, l.covered || b.pact.winnable.Load()
 			}
 			if b.told != lineup {

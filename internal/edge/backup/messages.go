@@ -153,8 +153,8 @@ type Verdict uint32
 // The verdicts, worst first.
 const (
 	Declined Verdict = iota // the backup has no seat, or has never heard the viewer
-	Unheard                 // it keeps a seat, but the viewer has yet to answer its check
-	Behind                  // the viewer has answered, but the backup has yet to catch up with a stream
+	Unheard                 // it has a seat, but the viewer has yet to answer its check
+	Behind                  // the viewer has answered and the seat is kept, but the backup has yet to catch up with a stream
 	Ready
 )
 
