@@ -53,6 +53,7 @@ type capacity struct {
 	sampledAt mono.Time
 	shedAt    mono.Time // when it last had to close sessions; zero if never
 	crowdAt   mono.Time // when it last closed one that was not established
+	floodAt   mono.Time // when a sample last showed floodLoad
 }
 
 // note takes a sample and the senders that it covers, oldest first. It returns the indexes of those that must go.
@@ -74,12 +75,18 @@ func (c *capacity) note(now mono.Time, sample loadSample, senders []*demand) (su
 	mayClose := func(d *demand) bool {
 		return !d.established || !crowd && sample.overflow && (sample.losing || now.Sub(d.offeredAt) < probation)
 	}
+	if sample.load >= saturatedLoad && latest.serial >= floodLoad {
+		c.floodAt = now
+	}
 	overflow := sustained >= fullLoad && sample.overflow
 	switch newest := len(senders) - 1; {
 	case (overflow || sustained >= saturatedLoad) && total.load() >= excessLoad:
 		surplus = misfits(senders, fullLoad, (*demand).cost, mayClose)
-	case sample.load >= saturatedLoad && latest.serial >= floodLoad:
+	case c.floodAt == now:
 		surplus = misfits(senders, loadAfterFlood, func(d *demand) cost { return cost{serial: d.latest.serial} }, mayClose)
+	// The first estimates of a flood's senders are low, so those that stayed may leave too little time to drain its backlog.
+	case sustained >= saturatedLoad && c.floodAt != 0 && now.Sub(c.floodAt) < drainTime && total.serial > loadAfterFlood:
+		surplus = misfits(senders, loadAfterFlood, func(d *demand) cost { return cost{serial: d.cost().serial} }, mayClose)
 	case overflow && newest > 0 && !c.shedWithin(now, refuseAfterShedding) && mayClose(senders[newest]): // the estimates are too low
 		surplus = []int{newest}
 	}
