@@ -25,10 +25,7 @@ func TestARenewalThatWasHeldUpBetweenNodesIsNotTakenLater(t *testing.T) {
 		path := paths["origin>edge"]
 		path.delay = func() time.Duration { return 20 * time.Millisecond }
 		for i := range 12 {
-			var location firstLocation
-			viewer := testkit.Must(client.Watch(c.Context(), edge.self.URL+"/whep/cup/game",
-				client.WatchOptions{Token: c.tokenFor("first", token.Watch), HTTPClient: &http.Client{Transport: stockOffers{&location}}}))
-			session, latest := *location.path.Load(), fmt.Sprint("latest", i)
+			session, latest := c.watchAsStock(edge, ""), fmt.Sprint("latest", i)
 			time.AfterFunc(time.Duration(i/2)*15*time.Millisecond, func() { path.shut([]time.Duration{time.Second, 4 * time.Second}[i%2]) })
 			go c.renew(origin.self.URL+session, c.tokenFor("earlier", token.Watch), 0)
 			time.Sleep(300 * time.Millisecond)
@@ -37,7 +34,58 @@ func TestARenewalThatWasHeldUpBetweenNodesIsNotTakenLater(t *testing.T) {
 			c.write(revoked, latest+"\n")
 			time.Sleep(2 * time.Second)
 			c.expect(c.do(http.MethodGet, edge.self.URL+session, ""), 404, signal.NoSession)
-			viewer.Close()
 		}
 	})
+}
+
+func TestAChangeIsNotTakenForOvertakenBecauseAReplyIsSlow(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, paths := newCluster(t), valves{}
+		origin := c.add("origin", "origin", paths.to(c, "edge"))
+		c.add("edge", "edge")
+		c.publish(origin, "game", 0)
+		time.Sleep(3 * time.Second)
+		session := origin.self.URL + c.watchAsStock(origin, "")
+		for i := range 6 {
+			paths["origin>edge"].back = time.Duration(i%2*i) * 50 * time.Millisecond
+			c.expect(c.renew(session, c.tokenFor(fmt.Sprint("ann", i), token.Watch), 0), 204, "")
+		}
+	})
+}
+
+func TestARenewalThatWasHeldUpIsNotTakenAfterAMigration(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, "got 204 , want 404 no-session") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c, paths := newCluster(t), valves{}
+		revoked, withFile := c.revokedFile()
+		origin := c.add("origin", "origin", withFile, paths.to(c, "first", "backup"))
+		first, backup := c.add("first", "edge", withFile), c.add("backup", "edge", withFile)
+		c.publish(origin, "game", 0)
+		time.Sleep(3 * time.Second)
+		session := c.watchAsStock(origin, "?edge=first")
+		time.Sleep(3 * time.Second)
+		paths["origin>first"].shut(1800 * time.Millisecond)
+		paths["origin>backup"].shut(1800 * time.Millisecond)
+		go c.renew(origin.self.URL+session, c.tokenFor("earlier", token.Watch), 0)
+		time.Sleep(100 * time.Millisecond)
+		c.expect(c.renew(backup.self.URL+session, c.tokenFor("latest", token.Watch), 0), 204, "")
+		first.Drain()
+		time.Sleep(5 * time.Second)
+		c.write(revoked, "latest\n")
+		time.Sleep(2 * time.Second)
+		c.expect(c.do(http.MethodGet, backup.self.URL+session, ""), 404, signal.NoSession)
+	})
+}
+
+// watchAsStock starts a viewer that passes for a stock one, and returns the path of its session.
+func (c *cluster) watchAsStock(door *Node, query string) string {
+	var location firstLocation
+	viewer := testkit.Must(client.Watch(c.Context(), door.self.URL+"/whep/cup/game"+query,
+		client.WatchOptions{Token: c.tokenFor("first", token.Watch), HTTPClient: &http.Client{Transport: stockOffers{&location}}}))
+	c.Cleanup(func() { viewer.Close() })
+	return *location.path.Load()
 }

@@ -29,6 +29,7 @@ import (
 type valve struct {
 	shutUntil time.Time
 	delay     func() time.Duration // of each write of the caller's
+	back      time.Duration        // of the next write of the other's
 }
 
 // valves holds the paths of calls to origins, as "from>to".
@@ -52,7 +53,7 @@ func (v valves) to(c *cluster, targets ...string) func(*Config) {
 						continue
 					}
 					go path.carry(front, back, func() time.Duration { return path.delay() })
-					go path.carry(back, front, func() time.Duration { return 0 })
+					go path.carry(back, front, func() (d time.Duration) { d, path.back = path.back, 0; return d })
 				}
 			}()
 		}

@@ -90,6 +90,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
+- [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
+- [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)
 
 ## Fixed
 
@@ -523,5 +525,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Removing a live stream's folder spoils what is recorded afterwards](slow-removal-spoils-the-next-recording.md)
 - [SIGHUP or SIGUSR1 ends an edge's covered sessions](a-hang-up-ends-covered-sessions.md)
 - [Go live shows the frame from before the rewind](go-live-shows-an-old-frame.md)
-- [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)
 - [An earlier narrower token's timer ends a session early](old-timer-ends-a-narrowed-session.md)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,17 +21,30 @@ import (
 // It outlasts the search for a session that is moving.
 const changeLife = 4 * time.Second
 
+// datings is how often a change is dated before it counts as overtaken. One slow reading of the node's clock makes it seem older than it is.
+const datings = 5
+
 var (
-	errOvertaken  = signal.Refuse(signal.Unavailable, "nothing was changed, because a later request has overtaken this one")
-	errLateChange = signal.Refuse(signal.Unavailable, "nothing was changed, because the request was held up for too long")
+	errWaitedTooLong = signal.Refuse(signal.Busy, "the request has waited too long at this front door")
+	errOvertaken     = signal.Refuse(signal.Unavailable, "nothing was changed, because a later request has overtaken this one")
+	errLateChange    = signal.Refuse(signal.Unavailable, "nothing was changed, because the request was held up for too long")
 )
 
 // callToChange is callHolder for a request that changes a session.
-func callToChange[Request, Reply any](d *Door, r *http.Request, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
-	if intake.Stale(r) {
-		return reply, signal.Refuse(signal.Busy, "the request has waited too long at this front door")
+func callToChange[Request change, Reply any](d *Door, r *http.Request, method rpc.Method[Request, Reply], request Request) (reply Reply, err error) {
+	if intake.Stale(r) || !request.numbered() && intake.Undated(r) {
+		return reply, errWaitedTooLong
 	}
-	return callHolder(d, r.WithContext(rpc.Dated(r.Context(), mono.Now().Add(-intake.MayHaveWaited(r)))), method, request)
+	if request.numbered() {
+		return callHolder(d, r, method, request)
+	}
+	r = r.WithContext(rpc.Dated(r.Context(), mono.Now().Add(-intake.Waited(r))))
+	for range datings {
+		if reply, err = callHolder(d, r, method, request); !signal.IsRefusal(err) || signal.AsRefusal(err).Detail != errOvertaken.Detail {
+			break
+		}
+	}
+	return reply, err
 }
 
 // aspect is a part of a session that is changed apart from the others.
@@ -58,27 +72,23 @@ type lastChanges struct {
 	dates [aspects]mono.Time
 }
 
-// make runs a change of some aspects, unless it comes too late. The change reports whether it has altered anything.
-func (o *changeOrder) make(session string, date mono.Time, touched []aspect, change func() (bool, error)) error {
-	if len(touched) == 0 { // the client has numbered it
-		_, err := change()
-		return err
-	}
-	last := o.of(session)
+// make runs a change, unless it comes too late. The function reports whether it has altered anything.
+func (o *changeOrder) make(c change, date mono.Time, apply func() (bool, error)) error {
+	last, touched := o.of(c.session()), c.touches()
 	last.mu.Lock()
 	defer last.mu.Unlock()
 	if mono.Now().Sub(date) > changeLife {
 		return errLateChange
 	}
 	for _, a := range touched {
-		if date < last.dates[a] {
+		if date < last.dates[a] && !c.numbered() {
 			return errOvertaken
 		}
 	}
-	changed, err := change()
+	changed, err := apply()
 	if changed {
 		for _, a := range touched {
-			last.dates[a] = date
+			last.dates[a] = max(date, last.dates[a])
 		}
 	}
 	return err
@@ -107,15 +117,16 @@ func (d SessionService) serveChanges(calls *rpc.Endpoint) {
 	iceCall.Handle(calls, inOrder(d.Edge, order, d.patchICE, func(reply iceReply) bool { return reply.Fragment != "" })) // candidates have no order
 }
 
-// change is a call that changes a session. It touches no aspect if the client's own numbers order it.
+// change is a call that changes a session.
 type change interface {
 	session() string
 	touches() []aspect
+	numbered() bool // the client's serial or entity tag orders it, so that it needs no date
 }
 
 func inOrder[Request change, Reply any](edge Edge, order *changeOrder, handle func(context.Context, Request) (Reply, error), changed func(Reply) bool) rpc.Handler[Request, Reply] {
 	return afterMigration(edge, Request.session, func(ctx context.Context, request Request) (reply Reply, err error) {
-		err = order.make(request.session(), rpc.DateOf(ctx), request.touches(), func() (bool, error) {
+		err = order.make(request, rpc.DateOf(ctx), func() (bool, error) {
 			reply, err = handle(ctx, request)
 			return err == nil && changed(reply), err
 		})
@@ -127,20 +138,18 @@ func (r renewRequest) session() string  { return r.Session }
 func (r layersRequest) session() string { return r.Session }
 func (r iceRequest) session() string    { return r.Session }
 
-func (r iceRequest) touches() []aspect { return []aspect{itsCredentials} }
+func (r renewRequest) numbered() bool  { return r.Serial != 0 }
+func (r layersRequest) numbered() bool { return r.Choice.Serial != 0 }
+func (r iceRequest) numbered() bool    { return r.IfMatch != "" && !strings.Contains(r.IfMatch, "*") }
 
-func (r renewRequest) touches() []aspect {
-	if r.Serial != 0 {
-		return nil
-	}
-	return []aspect{itsToken}
-}
+func (r renewRequest) touches() []aspect { return []aspect{itsToken} }
+func (r iceRequest) touches() []aspect   { return []aspect{itsCredentials} }
 
 func (r layersRequest) touches() (touched []aspect) {
-	if r.Choice.Serial == 0 && len(r.Choice.Layer) > 0 {
+	if len(r.Choice.Layer) > 0 {
 		touched = append(touched, itsLayers)
 	}
-	if r.Choice.Serial == 0 && len(r.Choice.Mute) > 0 {
+	if len(r.Choice.Mute) > 0 {
 		touched = append(touched, itsMuting)
 	}
 	return touched

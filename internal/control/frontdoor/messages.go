@@ -84,7 +84,10 @@ func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	came := time.Now().Add(-intake.MayHaveWaited(r))
+	if intake.Undated(r) {
+		return errWaitedTooLong
+	}
+	came := time.Now().Add(-intake.Waited(r))
 	if !utf8.ValidString(text) || strings.Contains(text, "\x00") {
 		return signal.Refuse(signal.BadRequest, "a message must be text in UTF-8, with no zero byte")
 	}

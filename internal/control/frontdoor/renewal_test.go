@@ -18,7 +18,7 @@ func TestRenewalsWithoutNumbersCountInTheOrderInWhichTheyReachedTheirDoors(t *te
 	testkit.Must(0, holders.add("session", holding{needs: scope, holder: signal.Holder{Name: "ann"}}))
 	order, now := &changeOrder{sessions: map[string]*lastChanges{}}, mono.Now()
 	renew := func(holder string, came mono.Time) error {
-		return order.make("session", now+came, renewRequest{}.touches(), func() (bool, error) {
+		return order.make(renewRequest{Session: "session"}, now+came, func() (bool, error) {
 			return true, holders.renew("session", testkit.Must(token.SignFor(ring, holder, scope, time.Now().Add(time.Hour))), 0)
 		})
 	}

@@ -16,9 +16,9 @@ const (
 
 // standstills notices when the process has not run.
 type standstills struct {
-	mu          sync.Mutex
-	pulse       time.Time
-	from, until time.Time // of the last one
+	mu     sync.Mutex
+	pulse  time.Time
+	wokeAt time.Time
 }
 
 // watch takes the pulse until the channel is closed.
@@ -26,7 +26,7 @@ func (s *standstills) watch(closed <-chan struct{}) {
 	ticker := time.NewTicker(pulseInterval)
 	defer ticker.Stop()
 	for {
-		s.backlogAge()
+		s.justEnded()
 		select {
 		case <-closed:
 			return
@@ -35,25 +35,21 @@ func (s *standstills) watch(closed <-chan struct{}) {
 	}
 }
 
-// backlogAge takes the pulse, and returns how long ago a standstill began that has only just ended, or else zero.
-func (s *standstills) backlogAge() time.Duration {
+// justEnded takes the pulse, and reports whether a standstill has only just ended.
+func (s *standstills) justEnded() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
 	if !s.pulse.IsZero() && now.Sub(s.pulse) >= shortestStandstill {
-		s.from, s.until = s.pulse, now
+		s.wokeAt = now
 	}
-	if s.pulse = now; now.Sub(s.until) < readBacklogWithin {
-		return now.Sub(s.from)
-	}
-	return 0
+	s.pulse = now
+	return now.Sub(s.wokeAt) < readBacklogWithin
 }
 
-// MayHaveWaited is like Waited, but errs on the long side, as a request needs that must not undo a later one.
+// Undated reports whether a request may have waited far longer than Waited says, since the process has just stood still.
 // The kernel dates only a connection's last bytes, which in HTTP/2 can be those of another request.
-func MayHaveWaited(r *http.Request) time.Duration {
-	if c, ok := r.Context().Value(connKey{}).(*conn); ok && c.secure.Load() {
-		return max(Waited(r), c.standstills.backlogAge())
-	}
-	return Waited(r)
+func Undated(r *http.Request) bool {
+	c, ok := r.Context().Value(connKey{}).(*conn)
+	return ok && r.ProtoMajor >= 2 && c.standstills.justEnded()
 }

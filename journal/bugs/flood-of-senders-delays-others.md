@@ -1,0 +1,16 @@
+# A flood of senders delays an origin's older streams
+
+State: partly fixed
+Found by: a test, seed 7 of the schedule `origin-overflows`
+
+**How it shows.** Over twice the senders that an origin can carry come at once. In 3 of 200 seeds at f187c207, and 5 of 100 at 14e35432, an older stream's viewers stayed over 1 s behind live for 5 s, or froze for just over 1 s.
+
+**Cause.** The first estimates of a flood's senders are low. The origin kept as many as filled 75% by those, which really took 82 to 95%, and so its backlog drained slowly.
+
+**Fix.** For 2 s after a sample has shown a flood, a saturated origin goes on closing newcomers down to 60%. Then 3 of 150 seeds fail, which is too close to the earlier rates to prove much.
+
+**A try that failed.** Doing so after any crowd left 1 of 300, but closed senders that fit (`TestOfACrowdOnlyTheSendersThatDoNotFitAreClosed`).
+
+**Cost.** A few more of a flood's senders are closed, and must come again.
+
+**Test.** `TestKnownIssues/a-flood-of-senders-delays-others` in `sim` is expected to fail.
