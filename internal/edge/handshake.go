@@ -50,7 +50,7 @@ func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn, right back
 // One whose checks arrive may only be slow, unless others have failed too. Any goroutine may call it.
 func (v *viewer) abortIfBypassed(now mono.Time) {
 	cover := &v.migration.cover
-	if !v.client.overlaps && cover.HeardElsewhereFor(now) >= bypassedAfter && (!v.session.Checked() || v.edge.reach.missed(now) > 0) {
+	if !v.client.overlaps && cover.HeardElsewhereFor(now) >= bypassedAfter && (!v.session.Checked() || v.edge.reach.seemsCutOff(now)) {
 		cover.Abort()
 		v.session.Close()
 	}

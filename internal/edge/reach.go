@@ -76,6 +76,11 @@ func (r *reach) lastChoice(now mono.Time) bool {
 	return r.doubted(now) || r.lost.Load() >= lostInARow && now.Sub(mono.Time(r.offeredAt.Load())) < doubtFor
 }
 
+// seemsCutOff reports whether the edge has heard nobody since it lately lost a connected viewer, or since several failed to connect.
+func (r *reach) seemsCutOff(now mono.Time) bool {
+	return r.missed(now) > 0 || r.lost.Load() > r.unconnected.Load() && !r.unconfirmedFor(now, warnFor)
+}
+
 // missed returns how many sessions have lately failed to connect with no viewer heard between them, if that is more than chance.
 func (r *reach) missed(now mono.Time) int {
 	if count := r.unconnected.Load(); count >= lostInARow && now.Sub(mono.Time(r.lostAt.Load())) < warnFor {

@@ -21,6 +21,7 @@ func init() {
 	schedules["outlive-overlaps"] = schedule{outliveOverlaps, 20}
 	schedules["outlive-a-join-at-a-new-edge"] = schedule{outliveAJoinAtANewEdge, 4}
 	schedules["outlive-an-outage-in-a-drain"] = schedule{viewerHasAnOutageInADrain, 6}
+	schedules["unseen-edge"] = schedule{newcomersCannotHearTheirEdge, 4}
 	schedules["outlive-a-cut"] = schedule{outliveACut, 8}
 	schedules["outlive-a-join-in-a-restart"] = schedule{outliveAJoinInARestart, 4}
 	schedules["outlive-a-backups-restart"] = schedule{backupRestartsDuringAJoin, 4}
@@ -188,6 +189,19 @@ func newcomersMeetAnUnreachedEdge(w *world) {
 	if back, _ := w.seatStock(6, w.edges[1:]).split(w.edges[0]); len(back) == 0 || warns() {
 		w.failf("the edge is not back in service")
 	}
+}
+
+// newcomersCannotHearTheirEdge has stock clients ask for an edge that hears them, and whose own packets are lost.
+func newcomersCannotHearTheirEdge(w *world) {
+	w.startMigrating(3)
+	w.seatOn(w.edges[0], between(w, 1, 8))
+	w.cut(w.edges[0], toViewers)
+	crowd := w.arrive(3, 10*time.Second)
+	for _, v := range crowd {
+		v.stock, v.given, v.query = true, w.edges[1:], "?edge=edge-1"
+	}
+	time.Sleep(10*time.Second + startWithin)
+	w.expect(crowd, 0, "had neither video nor an alert", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
 }
 
 // backupLacksAStream cuts a backup from the origin of one of the sessions' two streams, and then stops their edge.
