@@ -296,7 +296,7 @@ func TestARecordingCanBeRewoundAndReplayed(t *testing.T) {
 			return strings.Contains(c.do(http.MethodGet, n.adminURL()+"/metrics", "").body, "\nspillway_recording_failing 1")
 		}
 		v.follow(3*time.Second, n)
-		if wait := v.follow(5*time.Second, n); wait > 600*time.Millisecond || !alerted() || !strings.Contains(fmt.Sprint(n.report().Warnings), "cannot be written") {
+		if wait := v.follow(5*time.Second, n); wait > 600*time.Millisecond || !alerted() || !n.report().RecordingFails || !strings.Contains(fmt.Sprint(n.report().Warnings), "cannot be written") {
 			t.Errorf("while the disk failed, a viewer waited for %v, and the warnings were %q", wait, n.report().Warnings)
 		}
 		if err := os.Remove(filepath.Join(dir, "cup")); err != nil {

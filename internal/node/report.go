@@ -102,7 +102,7 @@ func (n *Node) report() status.Node {
 		}
 	}
 	report.Refusals, report.ZoneOnly = n.door.Refusals(), n.plan.ZoneOnly
-	report.Records = n.plan.recorded()
+	report.Records, report.RecordingFails = n.plan.recorded(), n.packager != nil && n.packager.RecordingFails()
 	report.Absent = len(n.fleet.View().Absent)
 	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle() && n.drain.counted.Load()
 	return report

@@ -247,6 +247,11 @@ func (p *Packager) Live() (streams, audioOnly []media.StreamID) {
 	return append(streams, audioOnly...), audioOnly
 }
 
+// RecordingFails reports whether segments do not reach the disk.
+func (p *Packager) RecordingFails() bool {
+	return p.recorder != nil && p.recorder.Stats().Problem != ""
+}
+
 // RecordingWarnings says why the recordings do not get all that they should.
 func (p *Packager) RecordingWarnings() []string {
 	if p.recorder == nil {

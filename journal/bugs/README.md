@@ -162,6 +162,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
 - [A door took an edge that held its offer in line for one that did not answer](door-gives-up-an-offer-in-line.md)
 - [A drain across a split showed pictures and sound twice](drain-across-a-split.md)
+- [`drain` counted on a recorder that could write nothing](drain-counts-a-failing-recorder.md)
 - [A drain did not warn that stock viewers would find no seat](drain-counts-movers-seats.md)
 - [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)
 - [A drain cut the sound](drain-cuts-sound.md)

@@ -73,12 +73,12 @@ func (n Node) lastOfItsKind(others []Node, confined bool) (risks []string) {
 	return risks
 }
 
-// recordingRisks names the broadcasts with a sender that only the drained node records.
+// recordingRisks names the broadcasts with a sender that only the drained node records. Another packager counts only while its disk works.
 func (f Fleet) recordingRisks(drained Node, others []Node) []string {
 	var alone []string
 	for _, node := range f.Nodes {
 		for _, sender := range node.Senders {
-			if drained.records(sender.Broadcast) && !slices.ContainsFunc(others, func(other Node) bool { return other.records(sender.Broadcast) }) {
+			if drained.records(sender.Broadcast) && !slices.ContainsFunc(others, func(other Node) bool { return !other.RecordingFails && other.records(sender.Broadcast) }) {
 				alone = append(alone, sender.Broadcast)
 			}
 		}

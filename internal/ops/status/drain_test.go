@@ -50,6 +50,7 @@ func TestDrainRisks(t *testing.T) {
 		"too few packets":               {[]Node{{Name: "a", Audience: Audience{Viewers: 40}, Room: Room{LowestPackets: 4000}}, {State: Ready, Audience: Audience{Seats: 99}, Room: Room{MostPackets: 1500, LowestPackets: 200}}}, "room for 13 of its 40"},
 		"the last packager":             {[]Node{packager("a"), standby}, "the last ready packager"},
 		"the only recorder":             {[]Node{packager("a", "*"), packager("c", "semi-*"), standby}, "known to record cup,"},
+		"the other recorder fails":      {[]Node{packager("a", "*"), {State: Ready, Roles: []string{"packager"}, Records: []string{"*"}, RecordingFails: true}, standby}, "known to record cup,"},
 		"one of two recorders":          {[]Node{packager("a", "*"), packager("c", "c*"), standby}, ""},
 		"the other edge is draining":    {[]Node{edge("a", Ready, 1), edge("b", Draining, 0)}, "room for 0 of its 1"},
 	} {

@@ -68,6 +68,8 @@ type Node struct {
 	ZoneOnly bool `json:"zone_only,omitempty"`
 	// Records has the patterns, as for path.Match, of the broadcasts that it records.
 	Records []string `json:"records,omitempty"`
+	// RecordingFails says that its disk is full, failing or too slow.
+	RecordingFails bool `json:"recording_fails,omitempty"`
 	Audience
 	Capacity         Capacity     `json:"capacity,omitzero"`
 	Room             Room         `json:"room,omitzero"`
