@@ -28,6 +28,9 @@ type drain struct {
 // channel is closed once it is empty. Its front door goes on serving.
 func (n *Node) Drain() <-chan struct{} {
 	n.drain.once.Do(func() {
+		if n.origin != nil {
+			n.origin.Refuse()
+		}
 		n.drain.begun.Store(true)
 		n.log.Info("draining")
 		go func() {

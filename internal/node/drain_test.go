@@ -38,6 +38,23 @@ func TestADrainWarnsWhenTheOtherEdgesLinksLackRoom(t *testing.T) {
 	})
 }
 
+func TestADrainingNodeTakesNoSenderWhileItsViewersLeave(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		staying, leaving := c.add("staying", "origin,edge"), c.add("leaving", "origin,edge")
+		c.publishAt(staying, "staying", "game", 0)
+		c.sit(staying, "/whep/cup/game?edge=leaving")
+		c.watch(staying, "/whep/cup/game?edge=leaving")
+		leaving.Drain()
+		r := c.offerToPublish(staying, "/whip/cup/cam?origin=leaving")
+		c.expect(r, http.StatusCreated, "")
+		if senders := staying.report().Senders; len(senders) != 2 {
+			t.Errorf("the node that stays has the senders %+v", senders)
+		}
+	})
+}
+
 func TestTheRisksOfADrainCountTheOneJustBefore(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {

@@ -84,7 +84,7 @@ func (n *Node) awaitVoters(ctx context.Context) {
 
 func (n *Node) voterList() permit.List {
 	voters := n.fleet.Voters()
-	return permit.List{ID: n.fleet.VotersID(), Size: len(voters), Self: voters.Self(), Rivalled: n.fleet.RivalVoter() != ""}
+	return permit.List{ID: n.fleet.VotersID(), Size: len(voters), Self: voters.Self(), Rivalled: n.fleet.RivalVoter(permit.Lapse) != ""}
 }
 
 // votingWarnings says if an origin can get no permit, or could not after the loss of one other node.
@@ -93,7 +93,7 @@ func (n *Node) votingWarnings() []string {
 	if n.origin == nil || mono.Now().Sub(n.startedAt) < votersSettleWithin {
 		return nil
 	}
-	if rival := n.fleet.RivalVoter(); rival != "" {
+	if rival := n.fleet.RivalVoter(permit.Lapse); rival != "" {
 		return []string{fmt.Sprintf("%s, because %s votes under another list: give every node the same --voters", stopped, rival)}
 	}
 	voters, ready, readyElsewhere := n.fleet.Voters(), 0, false

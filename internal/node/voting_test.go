@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
@@ -114,6 +115,26 @@ func TestOriginsThatVoteUnderDifferentListsAskNobody(t *testing.T) {
 			t.Error("it has asked")
 		}
 		c.expectVotingWarning(a, "because b votes under another list")
+	})
+}
+
+func TestADeadNodeWithAnotherListBlocksRequestsOnlyUntilItsVotesLapse(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.addVoters(3)
+		origin := c.nodes[0]
+		stray := c.add("stray", "edge", func(config *Config) {
+			config.Gossip = fixPort(anyPort)
+			config.Voters = append([]string{config.Gossip}, origin.plan.Voters...)
+		})
+		stray.Close()
+		time.Sleep(permit.Lapse / 2)
+		c.expectVotingWarning(origin, "stray votes under another list")
+		time.Sleep(permit.Lapse)
+		if !c.isAsked(origin, "game", client.PublishOptions{}) {
+			t.Error("the sender is not asked")
+		}
 	})
 }
 

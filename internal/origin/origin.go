@@ -53,6 +53,7 @@ type Origin struct {
 	signOffs signOffs
 	messages messageLogs
 	capacity capacity
+	refusing bool // it takes no new senders
 	draining bool
 	emptied  chan struct{} // closed once it is draining and has no session
 }
@@ -81,7 +82,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch {
-	case o.draining:
+	case o.refusing:
 		return signal.Grant{}, signal.Refuse(signal.Draining, "this origin is draining")
 	case !o.config.Cascade.TakesSenders():
 		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is not ready for senders")
@@ -151,12 +152,19 @@ func (o *Origin) Status(id string) (signal.SenderStatus, bool) {
 	return signal.SenderStatus{}, false
 }
 
+// Refuse turns new senders away, and keeps the present ones.
+func (o *Origin) Refuse() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.refusing = true
+}
+
 // Drain refuses new senders and closes the present ones' sessions, so that they
 // publish again elsewhere. It returns when all have gone.
 func (o *Origin) Drain(ctx context.Context) error {
 	o.mu.Lock()
 	if !o.draining {
-		o.draining = true
+		o.refusing, o.draining = true, true
 		for s, session := range o.sessions {
 			leave := func(now mono.Time) {
 				if s.leaveBy = now.Add(receiptWait); s.mayLeave(now) {

@@ -77,3 +77,9 @@ func (f *Fleet) Stopped(name string) bool {
 	}
 	return e.Drained || e.stoppedAt != 0 && now.Sub(e.stoppedAt) < probeEvery
 }
+
+// stoppedFor reports whether a member has been absent for the given time, and was found to have stopped meanwhile.
+func (f *Fleet) stoppedFor(name string, length time.Duration) bool {
+	e := f.roster.find(name)
+	return e.absentSince != 0 && (e.stoppedAt >= e.absentSince || f.Stopped(name)) && mono.Now().Sub(e.absentSince) >= length
+}

@@ -124,12 +124,13 @@ func (e *electorate) leadsTo(address, gossip string) bool {
 }
 
 // RivalVoter names a member that votes under another list than this node's, or is empty. Each list could then have a majority of its own.
-func (f *Fleet) RivalVoter() string {
+// One that is known to have stopped no longer counts, once it has been absent for as long as its votes last.
+func (f *Fleet) RivalVoter(voteLife time.Duration) string {
 	view, voters, id := f.View(), f.Voters(), f.VotersID()
 	for _, members := range [][]Member{view.Alive, view.Absent} {
 		for _, member := range members {
-			retired := member.Drained && view.IsAbsent(member.Name)
-			if member.Votes != "" && !retired && (member.Votes != id || len(voters) == 1 && member.Name != voters[0].Name) {
+			rival := member.Votes != "" && (member.Votes != id || len(voters) == 1 && member.Name != voters[0].Name)
+			if rival && (!view.IsAbsent(member.Name) || !member.Drained && !f.stoppedFor(member.Name, voteLife)) {
 				return member.Name
 			}
 		}

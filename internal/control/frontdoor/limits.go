@@ -22,10 +22,13 @@ const (
 	maxSessionCalls, maxSessionCallsPerNode = maxUnderWay / 2, maxUnderWay / 8
 	// Senders are few, and every one that connects is carried by every node.
 	publishesPerSecond, publishBurst = 50, 200
+	// Those that publish again add no stream, and all of an origin's come within seconds when it drains or fails.
+	// The rate is that of the turns which an origin gives them, and the burst is all that it can have.
+	resumesPerSecond, resumeBurst = 100, 1024
 )
 
 type limits struct {
-	publishes *rate.Limiter
+	publishes, resumes *rate.Limiter
 
 	mu           sync.Mutex
 	underWay     int
@@ -35,7 +38,10 @@ type limits struct {
 }
 
 func newLimits() *limits {
-	return &limits{publishes: rate.NewLimiter(publishesPerSecond, publishBurst), byAddress: map[netip.Addr]int{}, byNode: map[string]int{}}
+	return &limits{
+		publishes: rate.NewLimiter(publishesPerSecond, publishBurst), resumes: rate.NewLimiter(resumesPerSecond, resumeBurst),
+		byAddress: map[netip.Addr]int{}, byNode: map[string]int{},
+	}
 }
 
 // enter counts a request until leave is called.
@@ -80,8 +86,8 @@ func (l *limits) call(node string) (leave func(), err error) {
 	}, nil
 }
 
-func (l *limits) publish() error {
-	if !l.publishes.Allow() {
+func (l *limits) publish(past signal.Past) error {
+	if (past.Session == "" || !l.resumes.Allow()) && !l.publishes.Allow() {
 		return signal.Refuse(signal.RateLimited, "a front door takes %d publications a second", publishesPerSecond)
 	}
 	return nil

@@ -48,7 +48,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := d.limits.publish(); err != nil {
+	if err := d.limits.publish(past); err != nil {
 		return err
 	}
 	offer, err := readOffer(w, r)
