@@ -19,6 +19,7 @@ import (
 
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/cascade/splice"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/internal/ops/status"
@@ -114,6 +115,11 @@ func awaitMore(t *testing.T, recordings ...*recording) {
 // wantFlawless checks that no picture is damaged or comes twice, and that no gap is longer than a takeover.
 func (r *recording) wantFlawless(t *testing.T, name string) {
 	t.Helper()
+	r.wantFlawlessWithin(t, name, takeoverLimit)
+}
+
+func (r *recording) wantFlawlessWithin(t *testing.T, name string, limit time.Duration) {
+	t.Helper()
 	pictures, audio := r.sofar()
 	gaps := gapsIn(audio, 48_000, 20*time.Millisecond)
 	t.Logf("%s: gaps in the audio: %v", name, gaps)
@@ -127,7 +133,7 @@ func (r *recording) wantFlawless(t *testing.T, name string) {
 		t.Logf("%s: gaps in the video: %v", name, frozen)
 		gaps = append(gaps, frozen...)
 	}
-	if longest := slices.Max(append(gaps, 0)); longest > takeoverLimit {
+	if longest := slices.Max(append(gaps, 0)); longest > limit {
 		t.Errorf("%s: there was a gap of %v", name, longest)
 	}
 }
@@ -193,11 +199,23 @@ func TestIngestHandsOverToAStandbyGatewayAndEndsARevokedFeed(t *testing.T) {
 	}
 }
 
-// The encoder that is replaced has lost power, so its connection is still open. The new one makes only one keyframe, which any trail would skip.
+// The new encoder makes only one keyframe, which any trail would skip.
 func TestIngestHasARestartedEncoderBackAtItsFirstKeyframe(t *testing.T) {
 	t.Parallel()
+	restartEncoder(t, "-g 9999", takeoverLimit, "--trail", "0")
+}
+
+// The trail counts from the last frame on air, so the time that the gateway takes to give up the old connection adds nothing.
+func TestIngestHasARestartedEncoderBackAtItsFirstKeyframePastTheDefaultTrail(t *testing.T) {
+	t.Parallel()
+	const keyInterval, slack = time.Second, 500 * time.Millisecond // a new timeline begins 200 ms clear of the old
+	restartEncoder(t, "-g 30", signal.DefaultTrail+splice.UnknownLag+keyInterval+slack)
+}
+
+// restartEncoder replaces an encoder that has lost power, so that its connection is still open.
+func restartEncoder(t *testing.T, keyframes string, limit time.Duration, gatewayFlags ...string) {
 	f := startOwnFleet(t)
-	g := startGateway(t, f.door, "--trail", "0")
+	g := startGateway(t, append([]string{f.door}, gatewayFlags...)...)
 	encoder := func(options string) *exec.Cmd {
 		return g.ffmpeg("rtmp", f.target("game"), liveInputs+plainH264+"-c:a aac "+options)
 	}
@@ -210,9 +228,9 @@ func TestIngestHasARestartedEncoderBackAtItsFirstKeyframe(t *testing.T) {
 	}
 	awaitMore(t, r)
 	testkit.Must(0, first.cmd.Process.Signal(syscall.SIGSTOP))
-	run(t, encoder("-g 9999 -vf negate"))
+	run(t, encoder(keyframes+" -vf negate"))
 	awaitMore(t, r)
-	r.wantFlawless(t, "game")
+	r.wantFlawlessWithin(t, "game", limit)
 }
 
 func TestIngestTellsTheOriginWhetherAFeedEndedOnPurpose(t *testing.T) {

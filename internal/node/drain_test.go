@@ -47,10 +47,11 @@ func TestADrainingNodeTakesNoSenderWhileItsViewersLeave(t *testing.T) {
 		c.sit(staying, "/whep/cup/game?edge=leaving")
 		c.watch(staying, "/whep/cup/game?edge=leaving")
 		leaving.Drain()
-		r := c.offerToPublish(staying, "/whip/cup/cam?origin=leaving")
+		r := c.do(http.MethodPost, staying.self.URL+"/whip/cup/cam?origin=leaving", senderOffer,
+			"Content-Type", "application/sdp", "Authorization", "Bearer "+c.token(token.Publish, "cup"))
 		c.expect(r, http.StatusCreated, "")
-		if senders := staying.report().Senders; len(senders) != 2 {
-			t.Errorf("the node that stays has the senders %+v", senders)
+		if session := r.header.Get("Location"); !strings.Contains(session, "staying") {
+			t.Errorf("the sender's session is %s", session)
 		}
 	})
 }

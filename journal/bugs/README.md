@@ -62,6 +62,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
+- [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
@@ -84,8 +85,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
 - [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
+- [A client that crossed a split with a timestamp alone saw pictures again](timestamp-alone-across-a-split.md)
 - [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
+- [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 - [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
@@ -155,6 +158,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
 - [A viewer on a nearly dead link counted as frozen only half of the time](dead-link-counted-as-playing.md)
+- [A dead node with another list of voters blocked all requests](dead-rival-voter.md)
 - [A dead encoder was on air or standing by for 30 s](dead-sender-state.md)
 - [An edge that dies just after losing renewals leaves sessions behind](death-after-lost-renewals.md)
 - [Refusals multiply, because decoded structs share their maps](decoded-structs-share-their-maps.md)
@@ -174,6 +178,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A drain's cursor was taken for one from a lost timeline](drain-taken-for-lost-timeline.md)
 - [`drain` did not warn of every loss](drain-without-warning.md)
 - [A drained edge kept a cut-off sender on air, and everyone was dark](drained-edge-keeps-a-sender-on-air.md)
+- [A drained origin's senders ran into the doors' limit](drained-senders-hit-the-limit.md)
+- [A draining node took a sender and then closed it](draining-node-takes-a-sender.md)
 - [Clients drifted away from the address that they were given](drifting-through-doors.md)
 - [The session log says `moved` of sessions that were dropped](dropped-sessions-are-logged-as-moved.md)
 - [A session that is handed over before its first frame waits for a new keyframe](early-hand-over-skips-the-cache.md)
@@ -261,7 +267,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [In a long group, a newcomer got `not-live`, or a session without a picture](long-groups.md)
 - [After an outage of over 32,768 packets the picture never came back](long-outage.md)
 - [Ctrl-C did not stop the manual's ffmpeg loop](loop-survives-ctrl-c.md)
-- [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)
 - [A burst of joins was placed unevenly](lopsided-placement.md)
 - [The Go client froze for another group if it lost a backup's first packet](lost-start-after-a-migration.md)
 - [Commands of the manual destroyed a secret and a recording](manual-overwrites.md)
@@ -434,7 +439,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)
-- [A client that crossed a split with a timestamp alone saw pictures again](timestamp-alone-across-a-split.md)
 - [A gateway's own two sessions skipped a trail](trail-between-twins.md)
 - [Restarts and pauses erase the audience's totals](totals-have-one-copy.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
@@ -447,7 +451,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender without a priority showed pictures twice as it took over](two-ways-on-air.md)
 - [`no-repair` blamed a sender that was never asked](unasked-sender-blamed.md)
 - [Nothing warned of uneven audio timestamps](uneven-audio-unnoticed.md)
-- [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [A log that nobody read stopped the node](unread-log.md)
 - [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)
 - [`Watch` returned a dead door's error in place of the refusal](watch-lost-the-reason.md)

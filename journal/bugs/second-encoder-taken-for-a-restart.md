@@ -12,6 +12,11 @@ Found by: a model tester (leads)
 
 **Fix.** That rule is gone. Only the same sender, by `resume=`, or its twin is spared.
 
-**Cost.** In the simulation, a quick restart with a keyframe every 2 s and no stated trail freezes the video for over 4 s, where it took under 1.5 s. With `trail=0` it still takes under 1.5 s.
+**Why a restart cannot be spared.** Take two histories. In one, an encoder hangs up and starts again on its live source. In the other, it hangs up and a second one starts, with the same URL, token and settings, behind the same address, on a copy of the source that is 2 s late.
+The nodes get the same offers at the same times. The pictures are newly encoded in both, so their bytes match nothing that was aired, and RTP, RTCP and RTMP times say only when the encoder had them. The same holds at the gateway.
+Any rule that shows the first history's first keyframe shows the second's too, and repeats 2 s. Only the sender can tell them apart, with `trail=0` or `resume=`.
 
-**Tests.** `TestALaterEncoderThatFollowsAnotherOfItsRankRepeatsNothing`, `TestARestartedEncoderWaitsOnlyForItsTrail` and `TestRandomFaultsOfLoopsAndSendersThatStateNothing`.
+**Cost.** In the simulation, a quick restart with a keyframe every 2 s and no stated trail freezes the video for over 4 s, where it took under 1.5 s. With `trail=0` it still takes under 1.5 s.
+The longer wait also had doors call the stream `not-live` meanwhile (turn-3, from a model tester of senders). A waiting sender now keeps its stream listed.
+
+**Tests.** `TestALaterEncoderThatFollowsAnotherOfItsRankRepeatsNothing`, `TestARestartedEncoderWaitsOnlyForItsTrail` and `TestRandomFaultsOfLoopsAndSendersThatStateNothing`. The second bounds the cost on the defaults, and so does `TestIngestHasARestartedEncoderBackAtItsFirstKeyframePastTheDefaultTrail`.

@@ -2,7 +2,7 @@
 
 Ids: leads-9 of f187c207
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester (leads)
 
@@ -14,6 +14,6 @@ Found by: a model tester (leads)
 
 **Cost.** Such a client waits that much longer, also if the suspected split is only a dead machine.
 
-**What is left.** Sides that have never met suspect no split, and a suspicion lapses after an hour.
+**What is left.** Sides that have never met suspect no split, and a suspicion lapses after an hour. Such an edge sees what it would in a whole fleet, where the client has merely changed edges. To cover it, every nameless failover would have to skip the trail, which adds 2.5 s to each by default and breaks P4 in plain use. That was not built.
 
-**Tests.** `TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice`.
+**Tests.** `TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice`. `TestAViewerWithATimestampAloneSeesNothingTwiceBetweenSidesThatNeverMet` is expected to fail.

@@ -2,7 +2,7 @@
 
 Ids: leads-10 of f187c207
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester (leads)
 
@@ -16,6 +16,6 @@ Found by: a model tester (leads)
 
 **Cost.** A lone sender with such a priority that begins within an hour of a machine's silent death needs periodic keyframes, or `encoder=own`.
 
-**What is left.** Sides that have never met suspect no split. A connection without a priority is also not covered beside one with a positive priority that its origin has never heard of.
+**What is left.** Sides that have never met suspect no split. A connection without a priority is also not covered beside one with a positive priority that its origin has never heard of. Each origin then sees just what it would if its sender were alone and a machine had died. So one of the two kinds of lone sender would have to go without requests after a machine's death, which the failed try has shown to be the worse bug.
 
-**Tests.** `TestAnEncoderThatStartsInASplitWithOneUnrankedConnectionIsAskedInTurn`.
+**Tests.** `TestAnEncoderThatStartsInASplitWithOneUnrankedConnectionIsAskedInTurn` and `TestAStandbyWithoutAPositivePriorityIsAskedAfterAMachineIsLost`. `TestAnUnrankedConnectionIsAskedInTurnWithAHigherOneBeyondASplit` is expected to fail.

@@ -199,17 +199,23 @@ func (m *Meter) Read(now mono.Time, ref Reference) Measurement {
 	if r.identity != ref.Identity {
 		return Measurement{}
 	}
-	return Measurement{r.trail, r.agreement > 0, ref.Aired.firstAt != 0 && r.airedAt >= ref.Aired.firstAt}
+	return Measurement{r.trail, r.agreement > 1 || r.agreement > 0 && !r.leads(), ref.Aired.firstAt != 0 && r.airedAt >= ref.Aired.firstAt}
 }
 
 // Settle closes the open comparisons. Call it as the sender goes on air, when the reference is about to be lost.
 func (m *Meter) Settle(ref Reference) { m.Read(mono.Never, ref) }
+
+// leads reports whether the sender seems to be well ahead. In a short loop, one that trails seems so too, with a picture that was skipped and then came round again.
+func (r *reading) leads() bool { return r.trail < -matchSlack }
 
 func (r *reading) compare(s sample, ref Reference) {
 	aired, found := ref.Aired.samples[s.digest]
 	trail, dueAt := s.captured.Sub(aired.at), s.captured.Add(-r.trail)
 	switch {
 	case s.repeated || aired.repeated:
+		if r.leads() {
+			r.agreement = min(r.agreement, 0)
+		}
 	case found && (aired.at < r.airedAt.Add(-matchSlack) || trail > ref.Limit):
 		// Each connection sends in order, so this is an earlier round of a loop.
 	case found && aired.at < ref.ConnectedAt && ref.Aired.loopedAt(aired.at):

@@ -23,7 +23,7 @@ const (
 	// Senders are few, and every one that connects is carried by every node.
 	publishesPerSecond, publishBurst = 50, 200
 	// Those that publish again add no stream, and all of an origin's come within seconds when it drains or fails.
-	// The rate is that of the turns which an origin gives them, and the burst is all that it can have.
+	// The burst is all that one origin can have.
 	resumesPerSecond, resumeBurst = 100, 1024
 )
 

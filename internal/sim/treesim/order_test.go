@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/lab/link"
@@ -109,6 +110,21 @@ func TestAnEncoderThatRestartsInALoopIsBackAtOnce(t *testing.T) {
 	})
 }
 
+func TestAnEncoderThatIsAwayAsItsLoopFirstEndsIsBackAtOnce(t *testing.T) {
+	if testkit.ExpectFailure(t, "the video froze for a round") {
+		return
+	}
+	eachSeed(t, 1, func(w *world) {
+		s, _ := w.twoEncoders(stockEncoder, [2]signal.Rank{plain}, noTrail)
+		s.loop = 10
+		w.run(17 * time.Second)
+		s.leave(true)
+		s.dialAt = w.now.Add(6 * time.Second)
+		gap := w.measure(20 * time.Second).stall
+		w.require(gap < 7*time.Second, "the video froze for a round: %v", gap)
+	})
+}
+
 func TestRandomFaultsOfLoopsAndSendersThatStateNothing(t *testing.T) {
 	eachSeed(t, *schedules/40, func(w *world) {
 		ranks := pick(w, [][2]signal.Rank{pairings[0], {backup, backup}, {plain, backup}})
@@ -141,50 +157,82 @@ func TestTwinsSkipNoTrailBetweenThem(t *testing.T) {
 	})
 }
 
+// acquaint builds an origin and an edge for each side of a split that is to come.
+func (w *world) acquaint() {
+	w.build(shape{origins: 2, edges: 2})
+	w.run(time.Second)
+}
+
 func TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
-		w.build(shape{origins: 2, edges: 2})
-		w.run(time.Second)
-		both := w.connect(stockEncoder, pairings[0][:]...)
-		for i, s := range both {
-			s.unstated, s.stock, s.encoder, s.chunks = true, true, new(encoder), 1+i
-		}
-		both[1].behind, both[1].dialAt = signal.DefaultTrail, w.now.Add(3*time.Second)
-		w.addViewers()
-		w.run(8*time.Second + w.upTo(2*time.Second))
-		w.separate()
-		w.run(w.upTo(12 * time.Second))
-		v := w.viewers[0]
-		v.stock = true
-		v.join(w.edges[1])
-		w.run(8 * time.Second)
-		w.require(w.now.Sub(v.arrivedAt) < time.Second, "the viewer has no picture")
+		w.acquaint()
+		w.crossWithATimestampAlone()
 	})
+}
+
+func TestAViewerWithATimestampAloneSeesNothingTwiceBetweenSidesThatNeverMet(t *testing.T) {
+	if testkit.ExpectFailure(t, "a viewer on edge-1 got a frame again") {
+		return
+	}
+	eachSeed(t, 20, func(w *world) {
+		w.estrange()
+		w.crossWithATimestampAlone()
+	})
+}
+
+func (w *world) crossWithATimestampAlone() {
+	both := w.connect(stockEncoder, pairings[0][:]...)
+	for i, s := range both {
+		s.unstated, s.stock, s.encoder, s.chunks = true, true, new(encoder), 1+i
+	}
+	both[1].behind, both[1].dialAt = signal.DefaultTrail, w.now.Add(3*time.Second)
+	w.addViewers()
+	w.run(8*time.Second + w.upTo(2*time.Second))
+	w.separate()
+	w.run(w.upTo(12 * time.Second))
+	v := w.viewers[0]
+	v.stock = true
+	v.join(w.edges[1])
+	w.run(8 * time.Second)
+	w.require(w.now.Sub(v.arrivedAt) < time.Second, "the viewer has no picture")
 }
 
 func TestAnEncoderThatStartsInASplitWithOneUnrankedConnectionIsAskedInTurn(t *testing.T) {
 	eachSeed(t, 30, func(w *world) {
-		w.build(shape{origins: 2, edges: 2})
-		w.run(time.Second)
-		e := stockEncoder
-		e.deaf = false
-		ranks := [][]signal.Rank{{plain, backup}, {backup, plain}}[w.seed%2]
-		both := w.connect(e, ranks...)
-		const splitIn = 8 * time.Second
-		for _, s := range both {
-			s.stock, s.dialAt = true, w.now.Add(splitIn+w.upTo(3*time.Second))
-			if s.rank == backup && w.seed%3 == 0 {
-				s.dialAt = 0
-			}
-		}
-		w.askAlways()
-		w.run(splitIn)
-		w.separate()
-		w.splitUntil = 0 // so that no two requests are excused
-		before := both[0].requests
-		w.run(20 * time.Second)
-		w.require(both[0].requests > before+3, "it was asked %d times", both[0].requests-before)
+		w.acquaint()
+		w.askAcrossASplit(backup)
 	})
+}
+
+func TestAnUnrankedConnectionIsAskedInTurnWithAHigherOneBeyondASplit(t *testing.T) {
+	if testkit.ExpectFailure(t, "got two keyframe requests within") {
+		return
+	}
+	eachSeed(t, 30, func(w *world) {
+		w.acquaint()
+		w.askAcrossASplit(pairings[0][0])
+	})
+}
+
+func (w *world) askAcrossASplit(ranked signal.Rank) {
+	e := stockEncoder
+	e.deaf = false
+	ranks := [][]signal.Rank{{plain, ranked}, {ranked, plain}}[w.seed%2]
+	both := w.connect(e, ranks...)
+	const splitIn = 8 * time.Second
+	for _, s := range both {
+		s.stock, s.dialAt = true, w.now.Add(splitIn+w.upTo(3*time.Second))
+		if s.rank == ranked && w.seed%3 == 0 {
+			s.dialAt = 0
+		}
+	}
+	w.askAlways()
+	w.run(splitIn)
+	w.separate()
+	w.splitUntil = 0 // so that no two requests are excused
+	before := both[0].requests
+	w.run(20 * time.Second)
+	w.require(both[0].requests > before+3, "it was asked %d times", both[0].requests-before)
 }
 
 func TestARestartedOriginAsksWhetherASenderWasReplaced(t *testing.T) {

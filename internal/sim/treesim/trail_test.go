@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/cascade/splice"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/lab/link"
 )
@@ -87,8 +88,8 @@ func TestARestartedEncoderWaitsOnlyForItsTrail(t *testing.T) {
 	eachSeed(t, 40, func(w *world) {
 		w.delay = everywhere(40 * time.Millisecond)
 		trail, limit := noTrail, 1500*time.Millisecond
-		if w.seed > 20 {
-			trail, limit = signal.Trail{}, signal.DefaultTrail+stockEncoder.keyInterval+500*time.Millisecond
+		if w.seed%8 > 3 { // it goes on at its first keyframe past the trail, and two round trips tell its origin where that ends
+			trail, limit = signal.Trail{}, signal.DefaultTrail+splice.UnknownLag+stockEncoder.keyInterval+stockEncoder.interval+80*time.Millisecond
 		}
 		s, _ := w.twoEncoders(stockEncoder, [2]signal.Rank{pick(w, []signal.Rank{plain, backup})}, trail)
 		// If it is back at once, its offer overtakes its last frames.
@@ -99,7 +100,7 @@ func TestARestartedEncoderWaitsOnlyForItsTrail(t *testing.T) {
 		}
 		s.leave(w.seed%2 == 0)
 		s.dialAt = w.now.Add(away)
-		gap := w.measure(5 * time.Second).stall
+		gap := w.measure(10 * time.Second).stall
 		w.require(gap < limit, "the video froze for %v", gap)
 	})
 }
