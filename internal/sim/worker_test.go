@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/x509"
@@ -51,17 +52,27 @@ var worker = sync.OnceValues(func() (string, error) {
 	return program, errors.Join(err, writeCertificate(workDir))
 })
 
+// longestRun is the real time after which a seed is taken to hang. The largest take seconds on an idle machine.
+const longestRun = 5 * time.Minute
+
 // run runs one seed of a schedule in a process of its own, and returns what failed, or else the whole description.
 func run(t *testing.T, schedule string, seed uint64, verbose bool) (output string, ok bool) {
 	program, err := worker()
 	if err != nil {
 		t.Fatal(err)
 	}
-	command := exec.Command(program, "-test.run=^TestWorker$", fmt.Sprint("-test.v=", verbose),
+	ctx, cancel := context.WithTimeout(t.Context(), longestRun)
+	defer cancel()
+	command := exec.CommandContext(ctx, program, "-test.run=^TestWorker$", fmt.Sprint("-test.v=", verbose),
 		"-work="+schedule, fmt.Sprint("-seed=", seed), "-profile="+*profile, fmt.Sprint("-no-migration=", *noMigration))
 	command.Dir, command.Env = workDir, []string{"GOMAXPROCS=1", "GOGC=off", "GODEBUG=tlsmlkem=0,gcshrinkstackoff=1"}
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGQUIT) } // which prints every stack
+	command.WaitDelay = 10 * time.Second
 	text, err := command.CombinedOutput()
-	if worst := neverTolerated.Find(text); worst != nil {
+	if err != nil && ctx.Err() != nil {
+		text = text[:min(len(text), 8<<10)] // the goroutine that runs comes first
+		testkit.Unexpected(t, "%s, seed %d: still running after %v\n%s", schedule, seed, longestRun, text)
+	} else if worst := neverTolerated.Find(text); worst != nil {
 		testkit.Unexpected(t, "%s, seed %d: %s", schedule, seed, worst)
 	} else if code := command.ProcessState.ExitCode(); code != 0 && code != 1 {
 		testkit.Unexpected(t, "%s, seed %d: %v\n%s", schedule, seed, err, text)

@@ -530,3 +530,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [SIGHUP or SIGUSR1 ends an edge's covered sessions](a-hang-up-ends-covered-sessions.md)
 - [Go live shows the frame from before the rewind](go-live-shows-an-old-frame.md)
 - [An earlier narrower token's timer ends a session early](old-timer-ends-a-narrowed-session.md)
+- [A rush at an empty edge sets its pace to zero, and a shard spins](a-pace-of-zero-spins-a-shard.md)

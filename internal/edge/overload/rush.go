@@ -72,9 +72,11 @@ func (r *requests) gone() Rate { return r.lasting.minus(r.held).atLeast(Rate{}) 
 // crowd reports whether they take so much of a path that the media cannot show what it carries.
 func (r *requests) crowd(path Rate) bool { return r.held.exceeds(path.Times(crowdShare)) }
 
-// makeWay returns what is left of a pace for media that needs so much.
+// makeWay returns what is left of a pace for media that needs so much. Some is left even if nobody is seated,
+// since handshakes and the next viewer's first frame are charged at that pace too.
 func (r *requests) makeWay(pace, need Rate) Rate {
-	return pace.minus(r.latest).atLeast(pace.atMost(need.Times(leastGain)))
+	const leastShare = 0.1
+	return pace.minus(r.latest).atLeast(pace.atMost(need.Times(leastGain))).atLeast(pace.Times(leastShare))
 }
 
 // load returns the share of a path that is kept for them: the lasting part, and so many times the new.

@@ -138,3 +138,11 @@ func TestAnAudienceDoesNotDoubleAgainAfterACrowdHasTroubledIt(t *testing.T) {
 		})
 	}
 }
+
+func TestRequestsThatFillThePathLeaveAnEmptyEdgeSomePace(t *testing.T) {
+	pace := Rate{Bits: 8e6, Packets: 2000}
+	r := requests{latest: pace.Times(1.1)}
+	if left := r.makeWay(pace, Rate{}); handshake.exceeds(left) {
+		t.Errorf("%+v is left, which does not carry one handshake", left)
+	}
+}

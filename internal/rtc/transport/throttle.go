@@ -44,7 +44,8 @@ type bucket struct {
 	freeAt atomic.Int64  // when the path will have taken all that was charged
 }
 
-func (b *bucket) limit(perSecond float64) { b.each.Store(math.Float64bits(1e9 / perSecond)) }
+// limit sets the rate, to one unit a second at least. At zero, the time that a charge takes would overflow.
+func (b *bucket) limit(perSecond float64) { b.each.Store(math.Float64bits(1e9 / max(perSecond, 1))) }
 
 // within returns how many units pass in some time. It is infinite if there is no limit.
 func (b *bucket) within(d time.Duration) float64 {

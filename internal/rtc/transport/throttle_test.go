@@ -153,3 +153,14 @@ func TestMediaThatIsLateYieldsOnlyUntilItIsOverdue(t *testing.T) {
 		t.Errorf("it waits for %v more", wait)
 	}
 }
+
+// A shard rests until freeAt. If the path were shut with that in the past, it would spin.
+func TestAShutThrottleOpensInTheFuture(t *testing.T) {
+	for _, rate := range []float64{0, -1, 1e-12, 1000} {
+		th := throttles(1, rate, rate)[0]
+		th.countSent(100, 100*tenToAMillisecond)
+		if open := th.open(mono.Start); open || th.freeAt <= mono.Start {
+			t.Errorf("at a rate of %v: open is %t at %d, and the path is free at %d", rate, open, mono.Start, th.freeAt)
+		}
+	}
+}
