@@ -1,9 +1,6 @@
 package sim
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // startTwins starts an encoder that makes keyframes only on request, with a connection to each of two origins.
 func (w *world) startTwins(origins int, delay time.Duration) (primary, standby *sender) {
@@ -27,10 +24,6 @@ func twinLeaves(w *world) {
 	crowd := w.seat(2, 1)
 	for range 3 {
 		time.Sleep(between(w, 3*time.Second, 8*time.Second))
-		// A viewer that leaves an interim edge for a new session may just have asked for a keyframe.
-		for slices.ContainsFunc(crowd, func(v *watcher) bool { return now()-lastKeyframeAt(v) < requestGap }) {
-			time.Sleep(100 * time.Millisecond)
-		}
 		began, restart := now(), w.kill(w.edge(crowd[0].edgeAt(now())))
 		time.Sleep(resumeWithin)
 		w.keepPicture(crowd, since(began), resumeWithin-requestGap) // no request has gone out lately

@@ -14,6 +14,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
+- [A migrated viewer misses a keyframe that a reconnecting one gets](migrant-misses-a-keyframe.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
@@ -95,6 +96,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)
+- [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 
 ## Fixed
 
@@ -455,7 +457,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)
 - [`Watch` returned a dead door's error in place of the refusal](watch-lost-the-reason.md)
 - [A webhook was sent before it was stored](webhook-sent-before-it-was-stored.md)
-- [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [An end had a false reason or time, or came while the audio played](webhook-end-was-false.md)
 - [A dead idle origin delayed the webhook of an end](dead-idle-origin-delayed-an-end.md)
 - [A second origin's webhooks fell further and further behind](second-origins-webhooks-fell-behind.md)

@@ -58,3 +58,5 @@ We patched edges to send every connected client that alert. Chromium, Firefox, G
 If one backup is cut from the other edges and the edge dies within 0.3 s, that backup can abort a session which the other has taken over (history-11 of f187c207). The client ignores the alert and plays on, but follows the nomination, so its consent checks go unanswered. The known issue `a-cut-backup-aborts-a-migrated-session` holds that.
 
 **Tests.** The schedules whose names end in `handshake` and `cut-edge-answers-offers` in `sim`, `TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt`, and `TestStockClientsLearnThatTheirEdgeDiedInTheHandshake` with `SPILLWAY_TEST_HANDSHAKES=1`.
+
+**Review.** A model reviewer who did not write the change accepted the new reason of `a-cut-backup-aborts-a-migrated-session`, which was an expected failure before too. Of 20 seeds, 18 show the new reason and none the old.

@@ -24,3 +24,7 @@ A recording's times follow the packager's clock where the two differ by over 2 s
 ## The test
 
 `TestAClipIsChosenByTheClockAfterASenderThatWasTooFast` in `internal/packager/recording`. `TestALivePlaylistGivesTheTimeOfDayWhenTheTimelineIsAhead` in `internal/packager/hls` is expected to fail.
+
+## Review
+
+A model reviewer who did not write the change read a proposed replacement for the find's script, which judges the recording's dates and the export instead of the times in the media. It is a fair test of what is fixed. It does not look at live playlists, so it cannot close the find.

@@ -13,3 +13,5 @@ The finds are state-11 of f187c207, and the counts in night-3, leads-6 and conne
 **Cost.** Each report and scrape looks over the edge's sessions once.
 
 **Test.** The schedules `cover-needs-room` and `cover-in-the-interim`.
+
+**Review.** A model reviewer who did not write the change found `expectLiveness` and the wait for cover in `e2e/migration` as strict as before. They add the two figures into which the old one was split, and still require every session.

@@ -17,3 +17,5 @@ The finds are migrate-1, migrate-12, migrate-13, migrate-15, history-3, history-
 **Cost.** A round trip to the viewer for each hand-over. A backup that dies between its confirmation and the transfer [still loses the session](edge-and-first-backup-fail-together.md).
 
 **Test.** The schedule `outlive-a-failed-heir` failed 11 of 12 seeds before. `outlive-an-unreached-backup` tries a death.
+
+**Review.** A model reviewer who did not write the change found `TestARequestWaitsWhileItsSessionIsBetweenTwoEdges` as strict as before. It now waits for the heir to confirm, and then makes the same checks.

@@ -15,3 +15,5 @@ Found by: model testers of the tree and of request histories
 **Cost.** A listed stream may get `unavailable` until its keyframe comes. An ended one stays listed until each of the edge's parents has said so or been given up. `TestAStreamIsListedOnlyOnceItCanBeWatched` required that a cold edge omit a stream which its door was serving, and now requires the opposite.
 
 **Tests.** `TestAnUnwatchedStreamStaysLiveThroughATakeover` and that test in `internal/node`; `TestListsStayWholeWhileTheFleetCeasesToBeSelective` in `sim/treesim` checks the directory on which lists now rest, and passed before too.
+
+**Review.** A model reviewer who did not write the change accepted the inverted assertion. The same test shows that this door seats a viewer of the stream at that moment, and the manual of f187c207 already promised a list of the live streams.

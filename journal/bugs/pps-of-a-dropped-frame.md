@@ -15,3 +15,5 @@ Found by: a model tester (leads)
 **Cost.** An encoder that never repeats its sets loses its session after such a frame.
 
 **Tests.** `TestNoPictureGoesOutWithThePPSOfADroppedFrame`, and `FuzzOneBadPacket`, which no longer skips the case.
+
+**Review.** A model reviewer who did not write the change found `FuzzOneBadPacket` stricter than before. Its one early return covers only inputs that it used to skip.

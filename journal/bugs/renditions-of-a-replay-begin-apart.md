@@ -23,3 +23,8 @@ A still repeats a keyframe. A growing replay lists a take without both video and
 ## The test
 
 `TestAllRenditionsOfAReplayBeginTogetherAndPlayAsLong` in `internal/packager/recording`.
+
+## Review
+
+A model reviewer who did not write the change accepted the changes to the recording's tests. Sums within 0.25 s are stricter than sums of rounded seconds. `named` and `exportedFrames` pass over only what the packager makes up.
+`TestAConfirmedSegmentSurvivesAnyPowerCut` takes `errUnusable` where `store` used to pass over a segment in silence, and keeps its checks.

@@ -14,3 +14,5 @@ If it knows nothing of the newer, it keeps the older, which may be the viewer's 
 **Cost.** In a fleet with many streams, a replacement's backups may not be its streams' home edges.
 
 **Test.** `TestAViewerThatKeepsBothSessionsLosesTheOldOne` in `internal/node`.
+
+**Review.** A model reviewer who did not write the change found that `TestAViewerThatKeepsBothSessionsLosesTheOldOne` kept its three cases and its check that a seat is shared once, when it moved to `internal/node`. It no longer looks at the door's table of pairs, which is gone.

@@ -20,3 +20,7 @@ Any rule that shows the first history's first keyframe shows the second's too, a
 The longer wait also had doors call the stream `not-live` meanwhile (turn-3, from a model tester of senders). A waiting sender now keeps its stream listed.
 
 **Tests.** `TestALaterEncoderThatFollowsAnotherOfItsRankRepeatsNothing`, `TestARestartedEncoderWaitsOnlyForItsTrail` and `TestRandomFaultsOfLoopsAndSendersThatStateNothing`. The second bounds the cost on the defaults, and so does `TestIngestHasARestartedEncoderBackAtItsFirstKeyframePastTheDefaultTrail`.
+
+**Review.** A model reviewer who did not write the change found two tests looser than in f187c207, and could not restore them.
+`TestARestartedEncoderWaitsForNoTrail` held the defaults to 1.5 s. It now measures 4.1 to 4.6 s, and its successor allows 4.87 s. `TestIngestHasARestartedEncoderBackAtItsFirstKeyframe` now needs `--trail 0`, so a restarted encoder with one keyframe is no longer tested on the defaults.
+The manual has lost its promise that a restart skips no default trail. The reviewer agrees that the old limit and P2 cannot both hold here. So this fix trades a longer freeze for P2, and the new tests are not as strict as the old.

@@ -15,3 +15,5 @@ Found by: a model tester (access)
 **Cost.** None.
 
 **Test.** `TestAnEdgeKnowsWhichOffersNeverConnected` in `edge`, which had expected the wrong answer for an offer that still waits.
+
+**Review.** A model reviewer who did not write the change accepted the new answer in that test: the old one was the bug. Its other three offers are judged as before.

@@ -1,6 +1,6 @@
 # Two origins sent webhooks that cannot follow each other
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester that checked clients' records against the promises
 
@@ -15,3 +15,7 @@ Found by: a model tester that checked clients' records against the promises
 **Cost.** An outage that only one origin counted is not reported if the other's takeover was delivered first.
 
 **Tests.** `TestATakeoverNeverFollowsAnEnd`, `TestOriginsThatWereApartReportOneEndOnce`, `TestASessionThatOnlyADeadOriginKnewGetsItsEnd`, and the schedule `webhooks-at-random`.
+
+**Review.** A model reviewer who did not write the change found `TestEveryEventIsDeliveredWhateverOriginsMiss` looser. It excuses 54 of 3,365 events, so its old form cannot pass with this fix.
+Of those, 35 repeat the receiver's state, 7 are ends before a takeover, and 12 are ends before another end. The last excuse is too wide. In seeds 190 and 244 of 500, the end of the session that the receiver has on air is dropped, and the end that it gets names another session.
+The stream's state is right, but the manual says that an end names the last sender. That is still open, and `TestAnEndIsNotDroppedForThatOfAnotherSession` is expected to fail on it.

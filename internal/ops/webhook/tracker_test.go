@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -45,6 +46,23 @@ func TestAnEventIsSentAlthoughAnotherOriginDeliversALaterOneFirst(t *testing.T) 
 
 // Three origins see changes of sender, deliver events and hear from each other, each at random and on its own. Then all is well.
 func TestEveryEventIsDeliveredWhateverOriginsMiss(t *testing.T) {
+	deliverAtRandom(t, isNeedless)
+}
+
+// See journal/bugs/webhooks-that-cannot-follow-each-other.md.
+func TestAnEndIsNotDroppedForThatOfAnotherSession(t *testing.T) {
+	if testkit.ExpectFailure(t, `seed \d+: \{ID:\w+ Type:stream.ended .* is not among`) {
+		return
+	}
+	deliverAtRandom(t, func(event Event, received []Event) bool {
+		next, _ := slices.BinarySearchFunc(received, event, byTime)
+		endsWhatIsOnAir := !event.live() && received[next-1].live() && received[next-1].Airing.is(event.Airing)
+		return !endsWhatIsOnAir || next == len(received) || received[next].live() || received[next].Airing.is(event.Airing)
+	})
+}
+
+// deliverAtRandom requires each event to be delivered or excused, and the receiver to end with the right state.
+func deliverAtRandom(t *testing.T, excused func(event Event, received []Event) bool) {
 	for seed := range uint64(500) {
 		random, now := rand.New(rand.NewPCG(seed, 0)), time.UnixMilli(1e6)
 		origins := []*tracker{{}, {}, {}}
@@ -90,7 +108,7 @@ func TestEveryEventIsDeliveredWhateverOriginsMiss(t *testing.T) {
 		received = append(received, Event{})
 		slices.SortFunc(received, byTime)
 		for event := range made {
-			if !delivered[event.ID] && !isNeedless(event, received) {
+			if !delivered[event.ID] && !excused(event, received) {
 				t.Fatalf("seed %d: %+v is not among %+v", seed, event, received)
 			}
 		}
