@@ -81,7 +81,9 @@ func (w *world) start(l layout) {
 	for _, s := range w.servers() {
 		w.boot(s)
 	}
-	time.Sleep(w.headStart)
+	if strings.Contains(l.senderQuery, "origin=") { // a door would pass over an origin that is not yet ready
+		time.Sleep(500 * time.Millisecond)
+	}
 	w.sender = w.publish(l.senderQuery)
 	time.Sleep(time.Second)
 }

@@ -212,7 +212,6 @@ func splitDrainSameTicks(w *world) {
 }
 
 func (w *world) startForSplitDrain() {
-	w.headStart = 500 * time.Millisecond
 	l, _ := w.smallLayout(seats, 2)
 	l.origins, l.seats, l.sound, l.deaf, l.thinning, l.senderQuery = 2, 20, true, true, 1, "?origin=origin-1&priority=2"
 	l.viewerPath.Delay, l.viewerPath.Loss = between(w, 5*time.Millisecond, 60*time.Millisecond), 0

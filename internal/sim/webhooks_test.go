@@ -37,7 +37,6 @@ func (w *world) receiveWebhooks(withDisks bool) *receiver {
 	address := netip.AddrPortFrom(machine.Addr(), 80)
 	server := http.Server{Handler: r, ReadTimeout: time.Minute}
 	go func() { _ = server.Serve(must(machine.Listen(address))) }()
-	w.headStart = 500 * time.Millisecond
 	w.keepDisks(func(config *node.Config) {
 		if config.Webhook = "http://" + address.String(); !withDisks {
 			config.StateDir = ""

@@ -24,9 +24,6 @@ const collectEvery = 300_000
 
 // world is one run. A schedule is a function that sets it up, lets time pass, and says what must hold.
 type world struct {
-	// headStart is how long the nodes run before the first sender comes. Without one, the origin that it asks for may not be ready yet.
-	headStart time.Duration
-
 	random  *rand.Rand
 	network *simnet.Network
 	ring    *secret.Ring
