@@ -36,7 +36,7 @@ func (n *Node) servesOnlyByItsDoor() bool {
 
 // fed reports whether the node has its place in the trees that carry media and loads.
 func (n *Node) fed() bool {
-	return !slices.ContainsFunc(n.trees, func(tree *cascade.Node) bool { return !tree.Ready() }) && n.loads().Ready()
+	return !slices.ContainsFunc(n.trees, func(tree *cascade.Node) bool { return !tree.Ready() || tree.Warming() }) && n.loads().Ready()
 }
 
 // report describes the node for the fleet view.

@@ -83,6 +83,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
 - [Frames that an outage had held up were taken for live](stale-frames-taken-for-live.md)
 - [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
+- [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
 - [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
@@ -361,6 +362,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Refused offers over HTTP/2 evicted good requests](refused-http2-bodies.md)
 - [An empty edge said `full` to those who waited for the start](refused-offers-book-the-path.md)
 - [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
+- [A restarted relay was ready before it had its children's streams](relay-ready-before-its-streams.md)
 - [The renditions of a replay or an export begin and stop apart](renditions-of-a-replay-begin-apart.md)
 - [Revoking a renewed token did not stop the player](renewed-token-not-revoked.md)
 - [A renewed token cost the player its grace, or its main picture](renewed-token.md)
@@ -425,7 +427,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A standby at the primary's origin had no metrics, and paged as it took over](standby-in-the-primarys-series.md)
 - [A primary and its standby ended up on one origin](standby-on-one-origin.md)
 - [A backup whose feed was far behind replayed an old keyframe](starved-backup-replays-a-keyframe.md)
-- [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
 - [A viewer of a stopped layer passed over a keyframe](stopped-layer.md)

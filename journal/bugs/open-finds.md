@@ -8,16 +8,12 @@ These have no file or expected-failure test yet. The patches in ../unmerged addr
 | Id | What happens |
 |---|---|
 | access-9 | Viewers who wait for one broadcast use up the join credits, and empty edges refuse newcomers to a live one |
-| cascade-12 | A killed node that had another list of voters goes on blocking keyframe requests |
-| crowd-9 | With 20 streams, a rolling restart of two relays freezes viewers for 3 to 5 s |
 | crowd-1 | When its newest viewers cost more than the others, an overloaded edge also ends its oldest sessions, and then gives their room to the newest |
 | crowd-2 | A backup with a few viewers of a thick stream ends a quarter of a dead edge's thin sessions, although it has room for all |
-| crowd-8 | The senders of a drained origin run into the doors' limit on publications, and are off the air for up to 7 s |
 | crowd-3 | An edge that sends 55% of its stated rate answers `full` to every viewer of a thin stream |
 | gateway-14 | The player shows XDS and the text service as captions |
 | gateway-21 | A ladder holds three pictures back, which is 3 s for slides |
 | gateway-16 | SRT frames of 1.5 MB or more are lost, where the limit is 2.3 MB |
-| leads-16 | A draining node takes a new ffmpeg sender and then closes it, so its stream is off the air. |
 | tools-6 | Step 3 of a rotation voids the tickets of viewers who have no old token |
 | tools-7 | The rolling restart that is advised after step 3 drops our own clients |
 | web-2 | "The broadcast is full" for 40 s, with empty thumbnails. The ended stream's last frame reappears every 10 s. `?streams=late,game` never plays while `late` is not live, and a browser without WebRTC stays on "Reconnecting" |

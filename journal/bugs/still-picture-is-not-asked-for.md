@@ -2,7 +2,7 @@
 
 Ids: cascade-7 of f187c207
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester (cascade)
 
@@ -16,4 +16,4 @@ Found by: a model tester (cascade)
 
 **What is left.** If it never does, because its camera has gone, that edge still has no picture to start a viewer with.
 
-**Tests.** `TestAnEdgeAsksForTheKeyframeOfAStillPicture`.
+**Tests.** `TestAnEdgeAsksForTheKeyframeOfAStillPicture`. `TestANewEdgeHasAPictureOfAStreamWhoseCameraHasGone` is expected to fail.

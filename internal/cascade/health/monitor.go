@@ -110,6 +110,9 @@ func (s *Served) Has(now mono.Time, stream media.StreamID) bool {
 
 // Monitor judges whether a relay or an edge is fed: it reaches an origin, and lacks nothing that its viewers would get elsewhere.
 type Monitor struct {
+	firstFedAt mono.Time // this and the next are for Warming
+	warm       bool
+
 	// Joining says that the node has yet to learn of its fleet, as in topology.Standing.
 	Joining bool
 
@@ -215,6 +218,16 @@ func (m *Monitor) awaitsStreams(now mono.Time) bool {
 		f := m.feeds.Of(r)
 		return m.feeds.Directory.Airs(r.Stream) && (f == nil || now.Sub(f.CaughtUpAt()) > readyWithin)
 	})
+}
+
+// Warming reports whether a new relay in a selective fleet may still lack its children's streams. It wants none
+// until they have dialled it, and it then has to fetch each from its latest keyframe.
+func (m *Monitor) Warming(now mono.Time) bool {
+	if m.firstFedAt = cmp.Or(m.firstFedAt, m.fedAt); m.firstFedAt != 0 && !m.warm {
+		fedFor := now.Sub(m.firstFedAt)
+		m.warm = !m.feeds.Selective() || fedFor > feed.LongestGroup || fedFor > hop.DialTimeout && !m.awaitsStreams(now)
+	}
+	return !m.warm
 }
 
 // unanswered reports whether gossip has an origin alive, and the node has no word from it.

@@ -176,6 +176,9 @@ func (r *Relay) leadsToViewers(now mono.Time, score int) bool {
 	return r.children.AnyServes(now, score)
 }
 
+// Warming reports whether the relay is new, and could not yet take over another's children without a gap.
+func (r *Relay) Warming(now mono.Time) bool { return r.monitor.Warming(now) }
+
 func (r *Relay) ownAudiences() []affinity.Audience { return r.audiences.below }
 
 // renewWants has no streams to name, since each child's report does that.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -95,22 +96,33 @@ func TestAFarZoneWithoutAnOriginSlowsNoTakeover(t *testing.T) {
 	})
 }
 
-// The origin has let the group go, since it was long and another can be asked for.
+// restartAnEdgeAfterThePictureStops first has a group grow so long that parents let it go, since another can be asked for.
+func (w *world) restartAnEdgeAfterThePictureStops(stop func(*sender)) *sender {
+	e := browser
+	e.chunkSize = media.MaxPayload
+	w.playing(small, e)
+	w.run(15 * time.Second)
+	s, edge := w.senders[0], w.edges[0]
+	stop(s)
+	w.run(5 * time.Second)
+	edge.kill()
+	edge.start()
+	w.run(3 * time.Second)
+	w.require(edge.sink.tracks(s.stream)[0].key != nil, "the edge has no picture")
+	return s
+}
+
 func TestAnEdgeAsksForTheKeyframeOfAStillPicture(t *testing.T) {
 	eachSeed(t, 6, func(w *world) {
-		e := browser
-		e.chunkSize = media.MaxPayload
-		w.playing(small, e)
-		w.run(15 * time.Second)
-		s, edge := w.senders[0], w.edges[0]
-		s.motionless = true
-		w.run(5 * time.Second)
-		edge.kill()
-		edge.start()
-		w.run(3 * time.Second)
-		w.require(edge.sink.tracks(s.stream)[0].key != nil, "the edge has no picture")
+		s := w.restartAnEdgeAfterThePictureStops(func(s *sender) { s.motionless = true })
 		asked := s.requests
 		w.run(10 * time.Second)
 		w.require(s.requests == asked, "the sender is still being asked")
 	})
+}
+
+func TestANewEdgeHasAPictureOfAStreamWhoseCameraHasGone(t *testing.T) {
+	if !testkit.ExpectFailure(t, "the edge has no picture") {
+		eachSeed(t, 1, func(w *world) { w.restartAnEdgeAfterThePictureStops(func(s *sender) { s.blind = true }) })
+	}
 }
