@@ -5,11 +5,13 @@ import { once } from 'node:events';
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { test } from 'node:test';
+import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
 import { scratch } from './support/programs.js';
 import { RESUME_MS, assertRising, longestGap, moving } from './support/screen.js';
 import { openSite } from './support/site.js';
 import { until } from './support/wait.js';
+import { plays } from './support/watch-page.js';
 
 /** @import { Call } from './support/site.js' */
 
@@ -100,4 +102,23 @@ test('a viewer who is passed to the other side of a split sees no picture twice'
   const [shown] = await moving(call, ['game'], 90);
   assertRising(shown);
   assert.ok(shown.some(({ number }, index) => index > 0 && Number(number) > Number(shown[index - 1].number) + 15), 'it skipped nothing for the trail');
+});
+
+test('in HLS a live stream stands in for one that is not, and nothing from WebRTC is shown over it', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1'] });
+  await cluster.send([GAME]);
+  const camera = await cluster.send([{ stream: 'cam1' }]);
+  const page = await openPage(t, 'about:blank');
+  await page.addInitScript('delete window.RTCPeerConnection');
+  await page.goto(`${cluster.door}/watch/cup?streams=late,cam1,game&messages&captions#token=${cluster.token}`);
+  await plays(page, 'cam1');
+  await camera.stop();
+  await plays(page, 'game');
+  const shown = await until('HLS to play', () => page.evaluate(`{
+    const { timedData } = player.viewer.pictures[2];
+    timedData.message = '1-0';
+    timedData.captions.texts.set('CC1', 'Goal');
+    player.viewer.dispatchEvent(new Event('change'));
+    player.viewer.behindLive && player.element.querySelector('[data-main][data-state=playing]') && player.element.textContent }`));
+  assert.doesNotMatch(String(shown), /1-0|Goal|CC1/);
 });

@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { healthyFleet } from '../../web/test/fixtures.js';
+import { expectFailure } from '../../web/test/known.js';
 import { openPage } from './support/browsers.js';
 import { Cluster, LAYERS } from './support/cluster.js';
 import { ROOT, scratch } from './support/programs.js';
@@ -135,4 +136,21 @@ test('the fleet page shows the mix of releases, and finds the nodes of one', asy
   await page.getByLabel('Filter the nodes').fill('v0.7');
   assert.deepEqual(await page.locator('#nodes [data-node]').allTextContents(), ['edge-3', 'edge-4']);
   await page.screenshot({ path: `${ROOT}/reports/browser/fleet-upgrade.png`, fullPage: true });
+});
+
+test('the fleet page charts the broadcast that its filter finds, and finds one that nobody has watched', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const page = await openPage(t, 'about:blank');
+  const fleet = healthyFleet(1, 1);
+  const broadcasts = ['cup', 'derby'].map((name) => ({ ...fleet.totals, name, peak: 1, sessions: 1, watch_seconds: 1, freezes: 0, refusals: {} }));
+  const senders = [{ broadcast: 'final', stream: 'game', state: 'on-air', holder: 'studio', address: '192.0.2.1:5004', origin: 'origin-1', codec: 'H264' }];
+  await page.route('**/fleet.json', (route) => route.fulfill({ json: { ...fleet, broadcasts, senders, counted_by: 'origin-1' } }));
+  for (const json of broadcasts) await page.route(`**/broadcasts/${json.name}`, (route) => route.fulfill({ json }));
+  await page.goto(cluster.node('origin-1').admin);
+  await page.locator('#chart', { hasText: 'cup' }).waitFor();
+  await page.locator('#broadcast-filter').fill('derby');
+  await page.locator('#chart', { hasText: 'derby' }).waitFor();
+  await page.locator('#broadcast-filter').fill('final');
+  const listed = await page.locator('#broadcasts', { hasNotText: 'derby' }).innerText();
+  expectFailure('No broadcast matches.', () => assert.match(listed, /final/));
 });

@@ -43,3 +43,14 @@ test('the pictures and controls fit a small phone, upright and in full screen on
     await page.evaluate(() => document.exitFullscreen());
   }
 });
+
+test('a setting that is added to the fragment applies, and all the menus together fit a small phone', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
+  await page.setViewportSize({ width: 360, height: 640 });
+  for (const name of ['captions', 'messages', 'rewind']) await Promise.all([page.waitForEvent('load'), page.evaluate(`setTimeout(() => (location.hash += '&${name}'))`)]);
+  await page.evaluate(`Object.defineProperty(player, 'captionChannels', { value: ['CC1'] });
+    Object.defineProperty(player.viewer.languages, 'all', { value: ['original', 'es'] }); 0`);
+  assert.deepEqual(await page.evaluate(clipped, STATES), []);
+  for (const label of ['Rewind', 'Language', 'Captions']) assert.ok(await page.getByLabel(label).isVisible(), label);
+});

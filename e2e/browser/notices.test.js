@@ -28,7 +28,7 @@ test("the player refuses bad arguments, and works in a shadow root and under its
   await cluster.send([{ stream: 'game' }, { stream: 'cam1' }]);
   const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
   await assert.rejects(page.evaluate(`new player.constructor(null, ${JSON.stringify({ server: cluster.door, broadcast: 'cup', token: cluster.token })})`), /container/);
-  await assert.rejects(page.evaluate('player.viewer.sound.volume = NaN'), /volume/);
+  for (const bad of [NaN, 50]) await assert.rejects(page.evaluate(`player.viewer.sound.volume = ${bad}`), /volume/);
   await plays(page, 'game');
   assert.deepEqual([await cluster.viewers(), await page.evaluate('player.viewer.sound.volume')], [1, 1]);
 

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { expectFailure } from '../../web/test/known.js';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
 import { ROOT, scratch } from './support/programs.js';
@@ -81,4 +82,18 @@ test('a replay opens the fuller of two recordings, and is unavailable while no p
   await until('no packager to be listed', async () => (await listed()).length === 0, PATIENCE_MS);
   await page.evaluate('player.goLive(); player.replay()');
   await page.getByText('Recordings are unavailable for now').waitFor();
+});
+
+test('a replay obeys the settings of the sound, is no reconnection, and does not start in a closed player', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  await cluster.send([{ stream: 'game' }]);
+  const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
+  await plays(page, 'game');
+  await page.evaluate('player.replay(); player.viewer.sound.muted = true; player.viewer.sound.volume = 0.5');
+  assert.deepEqual(await page.evaluate('[player.recording.video.muted, player.recording.video.volume]'), [true, 0.5]);
+  const state = await page.evaluate('player.viewer.state');
+  expectFailure('reconnecting', () => assert.notEqual(state, 'reconnecting'));
+  await page.evaluate('player.recording.video.volume = 0.25; player.goLive()');
+  assert.deepEqual(await page.evaluate('[player.viewer.sound.muted, player.viewer.sound.volume]'), [true, 0.25]);
+  assert.equal(await page.evaluate('player.close(); player.replay(5); !!player.recording'), false);
 });

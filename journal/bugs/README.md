@@ -7,6 +7,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
+- [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
 - [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
@@ -24,7 +25,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
+- [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
 - [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
+- [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
+- [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
 - [A fleet with 2,000 streams does not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
@@ -37,12 +41,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
+- [A crowd that waits for one broadcast keeps another's newcomers out](waiters-use-up-the-join-credits.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
-- [Open finds of f187c207](open-finds.md)
 
 ## Partly fixed
 
+- [The player's API took no account of a replay](api-ignores-a-replay.md)
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)
 - [A path that narrows for a second leaves a few viewers dark for over 3 s](brief-narrowing-darkens.md)
@@ -55,6 +60,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
+- [The fleet page's filter of broadcasts misleads](filter-of-broadcasts.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
 - [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
@@ -112,6 +118,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
 - [A voter does not know its own host name](a-voter-does-not-know-its-name.md)
+- [A setting that was added to the watch page's fragment did nothing](added-setting-needs-a-reload.md)
 - [The admin commands fail inside a pod](admin-address-in-brackets.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
 - [A Kubernetes update takes the standby's origin too soon](an-update-outruns-ffmpeg.md)
@@ -150,6 +157,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer got no reason when its stream turned to a codec that it lacked](codec-turns.md)
 - [A connected sender's long break takes its full time](connected-senders-break-takes-time.md)
 - [A door closed a connection under its client's next request](connection-closed-early.md)
+- [The player's controls did not fit a phone](controls-overflow-a-phone.md)
 - [A folder with several takes that is copied back loses what came meanwhile](copied-back-folder-counts-takes-apart.md)
 - [One corrupt SPS led every later keyframe](corrupt-sps-kept.md)
 - [With a spare origin, one cut link left an edge's viewers dark](cut-beside-a-spare-origin.md)
@@ -188,6 +196,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session that is handed over before its first frame waits for a new keyframe](early-hand-over-skips-the-cache.md)
 - [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
+- [When the chosen commentary ended, another language played](ended-commentary-gives-way-to-another.md)
 - [Streams that ended together stayed listed](ended-streams-stayed-listed.md)
 - [Retention sets a replay's numbers back to 0](expired-layer-loses-its-numbers.md)
 - [An export follows a layer that has stopped](export-follows-a-stopped-layer.md)
@@ -303,11 +312,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Behind haproxy, nobody reached a door while none was ready](no-door-is-ready.md)
 - [Packets arrived, no frame came of them, and the sender stayed on air](no-frames.md)
 - [Viewers had neither a picture nor a reason](no-picture-no-reason.md)
+- [In HLS no live stream took the place of one that had ended](no-stand-in-during-hls.md)
 - [Noise passed for a repair, and true repairs for noise](noise-and-true-repairs.md)
 - [Newcomers were told not-live while a standby was sending](not-live-with-a-standby.md)
 - [Offers that never connect could fill a public fleet](offers-that-never-connect.md)
 - [A client of 0.6.0 crashed its edge](old-client-crashes-its-edge.md)
 - [A silent node made the fleet view 2 s old](old-fleet-view.md)
+- [An old message stayed over the video after a fall back to HLS](old-message-over-hls.md)
 - [The newer of two senders was replaced by the older](older-sender-wins.md)
 - [A session's requests went only to the door that granted it](one-door-for-a-session.md)
 - [A door passed one edge's `draining` or `unfed` off as the fleet's](one-edge-speaks-for-the-fleet.md)
@@ -322,6 +333,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An origin that nobody could find took senders](origin-nobody-finds.md)
 - [An origin that wakes during a takeover makes it begin again](origin-wakes-in-a-takeover.md)
 - [Two origins took a stream from each other](origins-take-turns.md)
+- [The player showed XDS and the text service as captions](other-services-shown-as-captions.md)
 - [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)
 - [An outage was taken for the end of a picture](outage-taken-for-end-of-picture.md)
 - [A sender whose packets overtook each other was asked for a fifth of them again](overtaken-packets.md)
@@ -489,20 +501,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A return from a replay takes a failover seat](a-return-from-a-replay-takes-a-failover-seat.md)
 - [A slow retry displaces a newer sender](a-slow-retry-displaces-a-newer-sender.md)
 - [A node that had just started knew nothing of absent members](absent-members-unknown.md)
-- [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
-- [A session loses its backups for good](backups-lost-for-good.md)
 - [One bad keyframe ends a recording](bad-keyframe-ends-a-recording.md)
 - [The cache shares one viewer's refusal](cache-shares-one-viewers-refusal.md)
 - [Closing a segment races with a playlist](closing-a-segment-races-with-a-playlist.md)
-- [A cut edge connects a viewer without backups](cut-edge-connects-without-backups.md)
 - [An earlier timeline is not recorded](earlier-timeline-is-not-recorded.md)
 - [The start of an ffmpeg stops the packager](ffmpegs-start-stops-the-packager.md)
-- [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [Nothing warned of a state directory that hung](hung-state-directory.md)
-- [A late copy of a call voids a backup](late-call-voids-a-backup.md)
 - [A late renewal undid a newer one](late-renewal.md)
 - [An edge that had not caught up ignored a revocation](list-ignored-until-caught-up.md)
-- [A listener stays at an interim edge](listener-stays-in-the-interim.md)
 - [A node that returned read the whole list again](long-list-sent-whole.md)
 - [A node became ready in a fleet of a much older release](misfit-without-a-greeting.md)
 - [A viewer who is failing over can be queued at a very slow edge](mover-queued-at-a-very-slow-edge.md)
@@ -514,14 +520,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A live copy, a read-only start and a hanging disk](recorder-and-untried-disks.md)
 - [A sender that had renewed was shown with its old holder](renewed-sender-old-holder.md)
 - [A replay steps back at another packager](replay-steps-back-at-another-packager.md)
-- [A request about a moving session gets a wrong answer](request-misses-a-moving-session.md)
 - [An only voter trusted its restored disk](restored-voter-admits.md)
 - [Retention waits behind a full disk](retention-waits-behind-a-full-disk.md)
 - [A site's claims were misread](site-claims-misread.md)
 - [The first state directory closed every running door](state-directory-closes-doors.md)
 - [One changed bit revoked somebody else at every node](state-files-without-checksums.md)
 - [A node without a disk took it that nobody was revoked](stateless-node-knows-no-list.md)
-- [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
 - [The publish page hides a refused renewal](the-publish-page-hides-a-refused-renewal.md)
 - [A renewed viewer's ticket fell with its old token](ticket-falls-with-old-token.md)
 - [A fresh ticket needed no connection](unconnected-ticket.md)

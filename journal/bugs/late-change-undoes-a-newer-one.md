@@ -16,4 +16,4 @@ Found by: model testers, on the core and on the doors' answers
 
 **Limits.** Both nodes must have this release. The dates do not migrate, so two changes without numbers can still swap if the session moves between their arrivals, within 4 s of the first (true-2). `TestARenewalThatWasHeldUpIsNotTakenAfterAMigration` is expected to fail. Refusing all that is older than a migration would also refuse the ICE restart with which a client answers its edge's death; sending the dates to the backups was not tried, for lack of time. No server can date a request that the network holds before it reaches a door; only the client's `serial` orders those.
 
-**Tests.** `TestARenewalThatWasHeldUpBetweenNodesIsNotTakenLater` in `node`, and `TestARequestThatIsReadJustAfterAStandstillMayHaveWaitedThroughIt` in `control/intake`. Mutes and ICE restarts were checked only by the finds' scripts.
+**Tests.** `TestARenewalThatWasHeldUpBetweenNodesIsNotTakenLater` in `node`, and `TestARequestThatIsReadJustAfterAStandstillHasNoDate` in `control/intake`. Mutes and ICE restarts were checked only by the finds' scripts.

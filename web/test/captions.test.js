@@ -47,3 +47,13 @@ test('other SEI is left alone, and captions recover from random bytes', async (t
   add(captionPayloads('CC1', LOAD, ERASE_HIDDEN, START_OF_ROW, 'Goal', SHOW));
   assert.equal(texts.get('CC1'), 'Goal');
 });
+
+test('XDS and the text service are not shown as captions', async (t) => {
+  const { texts, add } = await started(t);
+  const [programmeName, endOfPacket, textRestart] = [[0x01, 0x03], [0x0f, 0x41], 0x2a];
+  add(captionPayloads('CC3', ROLL_UP, 'HOLA', programmeName, 'The Cup', endOfPacket, ROLL_UP, ' MUNDO'));
+  add(captionPayloads('CC1', ERASE, ROLL_UP, 'GOOD', textRestart, 'Page', NEW_LINE, 'one', NEW_LINE));
+  add(captionPayloads('CC2', ROLL_UP, 'Other'));
+  add(captionPayloads('CC1', NEW_LINE, 'more', ROLL_UP, ' EVENING'));
+  assert.deepEqual(Object.fromEntries(texts), { CC1: 'GOOD EVENING', CC2: 'Other', CC3: 'HOLA MUNDO' });
+});

@@ -15,6 +15,8 @@ test('one language is heard: the chosen one, or else the browser\'s', () => {
     [tracks, 'de', ['fr'], 'game'],
     [booths, undefined, ['fr', 'es'], 'game,es'],
     [booths, undefined, ['fr'], 'game,en'],
+    [tracks, 'de', ['es'], 'game'],
+    [booths.with(1, { ...booths[1], live: false }), 'es', ['fr'], 'game'],
     [booths, 'original', ['en'], 'game'],
   ])) {
     const languages = new Languages({ commentaries }, chosen, preferred);

@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { Doors } from '../assets/common/doors.js';
 import { Lineup } from '../assets/player/lineup.js';
+import { expectFailure } from './known.js';
 
 for (const named of [[], ['game', 'cam1']]) {
   test(`a renewed token drops only the streams that it does not allow, of ${named.length} named`, async (t) => {
@@ -20,3 +21,14 @@ for (const named of [[], ['game', 'cam1']]) {
     assert.ok(lineup.barred);
   });
 }
+
+test('commentaries stay commentaries while their stream is away', async (t) => {
+  const commentaries = ['es', 'fr'].map((language) => ({ stream: `game.${language}`, language, of: 'game' }));
+  const replies = [{ streams: ['game', 'game.es', 'game.fr'], commentaries }, { streams: ['game.es', 'game.fr'] }];
+  t.mock.method(globalThis, 'fetch', async () => Response.json(replies.shift()));
+  const lineup = new Lineup(new Doors('http://home'), 'cup');
+  await lineup.look(0);
+  assert.equal(lineup.shown.join(), 'game');
+  await lineup.look(0);
+  expectFailure('game,game.es,game.fr', () => assert.equal(lineup.shown.join(), 'game'));
+});

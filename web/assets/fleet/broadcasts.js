@@ -10,12 +10,21 @@ const WIDTH = 1000;
 const HEIGHT = 100;
 
 /**
+ * Returns the broadcasts that a filter leaves, the largest first.
+ * @param {Broadcast[] | undefined} broadcasts
+ * @param {string} filter part of a name
+ */
+export function matching(broadcasts, filter) {
+  return (broadcasts ?? []).filter(({ name }) => name.toLowerCase().includes(filter.toLowerCase()));
+}
+
+/**
  * Lists the largest broadcasts. They are in the order of their names, so that a row stays under the pointer.
  * @param {Fleet} fleet
  * @param {string} filter part of a name
  */
 export function list({ broadcasts, counted_by: countedBy }, filter) {
-  const found = (broadcasts ?? []).filter(({ name }) => name.toLowerCase().includes(filter.toLowerCase()));
+  const found = matching(broadcasts, filter);
   if (!countedBy) return [html('p', { 'data-tone': 'warn' }, 'No origin has answered with the figures.')];
   if (found.length === 0) return [html('p', { class: 'faint' }, filter ? 'No broadcast matches.' : 'Nobody has watched yet.')];
   const rows = found.slice(0, MOST_ROWS).sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true })).map((broadcast) => [

@@ -111,7 +111,7 @@ function showBroadcasts() {
 }
 
 function chartedBroadcast() {
-  return chosenBroadcast || latest?.broadcasts?.[0]?.name;
+  return chosenBroadcast || broadcasts.matching(latest?.broadcasts, broadcastFilter.value.trim())[0]?.name;
 }
 
 async function showChart() {
@@ -190,7 +190,11 @@ byId('broadcasts', HTMLElement).onclick = ({ target }) => {
 document.body.onpointerdown = holdRedraws;
 drainButton.onclick = drain;
 filter.oninput = showNodes;
-broadcastFilter.oninput = showBroadcasts;
+broadcastFilter.oninput = () => {
+  chosenBroadcast = '';
+  showBroadcasts();
+  showChart();
+};
 senderFilter.oninput = showSenders;
 addEventListener('resize', showNodes);
 refreshForever();

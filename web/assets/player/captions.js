@@ -14,6 +14,12 @@ const CAPTION_LIFETIME_MS = 16_000;
 // This many frames' data is kept while the decoder loads.
 const MAX_WAITING = 600;
 
+// The second bytes of the commands that turn a channel to its text service, and back to captions.
+const TO_TEXT = [0x2a, 0x2b];
+const TO_CAPTIONS = [0x20, 0x25, 0x26, 0x27, 0x29, 0x2f];
+// Those of the commands that erase captions, which they do in either mode.
+const ERASURES = [0x2c, 0x2e];
+
 /** Decodes one stream's CEA-608 captions. The decoder is loaded when the first of them comes. */
 export class Captions {
   /** What each channel shows now, in lines. A channel is listed once it has had any text. @type {Map<Channel, string>} */
@@ -75,6 +81,7 @@ class Decoder {
   #library;
   /** @type {any[]} */
   #fields;
+  #sieves = [new Sieve(), new Sieve()];
 
   /** @param {typeof import('../vendor/cea608.js')} library */
   constructor(library) {
@@ -89,7 +96,7 @@ class Decoder {
   add(payload) {
     /** @type {number[][]} */
     const fields = this.#library.extractCta608Data(new DataView(payload.buffer), [payload.byteOffset, payload.length]);
-    fields.forEach((bytes, index) => this.#fields[index].addData(null, bytes));
+    fields.forEach((bytes, index) => this.#fields[index].addData(null, this.#sieves[index].captionsOf(bytes)));
     return fields.some((bytes) => bytes.length > 0);
   }
 
@@ -100,5 +107,32 @@ class Decoder {
   screen(channel) {
     const index = CHANNELS.indexOf(channel);
     return this.#fields[index >> 1].channels[1 + (index % 2)].displayedMemory;
+  }
+}
+
+/** Takes the other services out of one field's data: XDS and text. The library would show them as captions. */
+class Sieve {
+  #inXDS = false;
+  #inText = [false, false];
+  #channel = 0;
+
+  /** @param {number[]} bytes in pairs, with parity */
+  captionsOf(bytes) {
+    return bytes.flatMap((byte, i) => (i % 2 === 0 && this.#keeps(byte & 0x7f, bytes[i + 1] & 0x7f) ? [byte, bytes[i + 1]] : []));
+  }
+
+  /**
+   * @param {number} first below 0x10 it is a code of XDS, and from there to 0x1f one of a channel
+   * @param {number} second
+   */
+  #keeps(first, second) {
+    if (first > 0 && first < 0x10) this.#inXDS = true;
+    if (first >= 0x10 && first < 0x20) [this.#inXDS, this.#channel] = [false, (first >> 3) & 1];
+    if ([0x14, 0x15, 0x1c, 0x1d].includes(first)) {
+      if (ERASURES.includes(second)) return true;
+      if (TO_TEXT.includes(second)) this.#inText[this.#channel] = true;
+      if (TO_CAPTIONS.includes(second)) this.#inText[this.#channel] = false;
+    }
+    return !this.#inXDS && !this.#inText[this.#channel];
   }
 }

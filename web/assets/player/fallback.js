@@ -68,6 +68,18 @@ export class Fallback {
   }
 
   /**
+   * Returns the state by which a stream is chosen as the main picture. HLS plays only that one, so a door's list speaks for the others.
+   * @param {number} now ms
+   * @param {Picture | undefined} picture
+   */
+  prospect(now, picture) {
+    if (!picture) return 'starting';
+    const state = picture.state(now);
+    if (!this.#reason || state === 'playing') return state;
+    return this.#lineup.live.includes(picture.name) ? 'playing' : 'not-live';
+  }
+
+  /**
    * Returns why there is no picture. A lack of WebRTC is no reason while HLS may still bring one.
    * @param {Refusal | undefined} refusal of WebRTC
    */

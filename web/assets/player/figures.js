@@ -15,7 +15,7 @@ export class Figures {
   /** @param {Viewer} viewer */
   render(viewer) {
     if (this.element.hidden) return;
-    const { session } = viewer;
+    const session = viewer.behindLive ? undefined : viewer.session;
     const stats = session?.connection.stats ?? [];
     const facts = {
       Edge: session?.edge ?? UNKNOWN,

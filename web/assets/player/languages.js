@@ -38,9 +38,12 @@ export class Languages {
 
   /** The language that is heard. One that is set while it has no commentary counts from when it has. */
   get current() {
+    const chosen = String(this.#chosen ?? '');
+    const hasBegun = closest(this.#lineup.commentaries.map(({ language }) => language), chosen);
+    if (hasBegun) return closest(this.all, chosen) ?? ORIGINAL;
     // A stream's own audio may be in the browser's first language, so a later one is no reason to replace it.
     const beside = this.#live.find(({ of }) => !of);
-    const wishes = [String(this.#chosen ?? ''), ...(beside ? this.#preferred : this.#preferred.slice(0, 1))];
+    const wishes = [chosen, ...(beside ? this.#preferred : this.#preferred.slice(0, 1))];
     return wishes.map((wish) => closest(this.all, wish)).find(Boolean) ?? beside?.language ?? ORIGINAL;
   }
 

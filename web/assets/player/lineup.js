@@ -20,6 +20,8 @@ export class Lineup {
   barred = false;
   /** Those of the names that are commentaries. Streams that were named are never taken for any. @type {Commentary[]} */
   commentaries = [];
+  /** The streams that the last look found live. @type {string[]} */
+  live = [];
   /** The base URLs at which the fleet serves HLS. @type {string[]} */
   hlsServers = [];
   #doors;
@@ -108,7 +110,7 @@ export class Lineup {
     this.denial = undefined;
     /** @type {{streams?: string[], commentaries?: Commentary[], hls?: string[]}} */
     const { streams: live = [], commentaries = [], hls = [] } = JSON.parse(reply.body);
-    this.hlsServers = hls;
+    [this.live, this.hlsServers] = [live, hls];
     const only = reply.headers.get('Spillway-Only');
     const allowed = (/** @type {string} */ name) => !only || name === only;
     if (!this.#fixed) {

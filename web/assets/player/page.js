@@ -21,8 +21,9 @@ if (flag('replay')) player.replay(Number.parseInt(setting('replay') ?? '', 10) |
 document.title = `${broadcast} · Spillway`;
 if (window.top === window) player.element.focus();
 addEventListener('hashchange', () => {
-  const pasted = readAddress(location.href).setting;
-  if (['streams', 'edge', 'language', 'playout-delay', 'replay'].some((name) => pasted(name) !== setting(name))) location.reload();
-  else player.viewer.token = pasted('token');
+  const pasted = readAddress(location.href);
+  const changed = (/** @type {string} */ name) => pasted.setting(name) !== setting(name) || pasted.flag(name) !== flag(name);
+  if (['streams', 'edge', 'messages', 'captions', 'playout-delay', 'language', 'rewind', 'replay'].some(changed)) location.reload();
+  else player.viewer.token = pasted.setting('token');
 });
 Object.assign(window, { player }); // for the console

@@ -14,6 +14,8 @@ import { describe, describeBehindLive, describeReplay } from './words.js';
 const FIGURES_MS = 1000;
 const REWIND_S = 30;
 const STYLESHEET = new URL('player.css', import.meta.url).href;
+/** HLS brings no timed data, and what WebRTC has brought is out of date. @type {Overlays} */
+const HLS_OVERLAYS = { messages: false, captions: 'off' };
 
 /** A whole player: a main picture, thumbnails and controls around a Viewer. */
 export class Player {
@@ -67,6 +69,7 @@ export class Player {
 
   /** The channels on which the main picture has had captions. */
   get captionChannels() {
+    if (this.viewer.behindLive) return [];
     const main = this.viewer.pictures.find(({ name }) => name === this.viewer.main);
     return CHANNELS.filter((channel) => main?.timedData.captions.texts.has(channel));
   }
@@ -83,10 +86,12 @@ export class Player {
   replay(seconds = 0) {
     if (!Number.isFinite(seconds)) throw new RangeError('seconds must be a number');
     const { viewer } = this;
+    if (viewer.state === 'closed') return;
     const stream = this.#replay?.stream ?? viewer.main;
     this.#endReplay();
     this.#replay = new Replay(viewer.doors, { broadcast: this.#broadcast, stream, seconds }, () => this.#render());
-    this.#notice.before(Object.assign(this.#replay.video, { muted: viewer.sound.muted, volume: viewer.sound.volume }));
+    viewer.sound.playThrough(this.#replay.video);
+    this.#notice.before(this.#replay.video);
     viewer.suspend(true);
     this.#figures.element.hidden = true;
     this.#render();
@@ -106,8 +111,7 @@ export class Player {
 
   #endReplay() {
     if (!this.#replay) return;
-    const { muted, volume } = this.#replay.video;
-    Object.assign(this.viewer.sound, { muted, volume });
+    this.viewer.sound.playThrough(undefined);
     this.#replay.close();
     this.#replay = undefined;
   }
@@ -118,7 +122,7 @@ export class Player {
   }
 
   toggleSound() {
-    const sound = this.#replay?.video ?? this.viewer.sound;
+    const { sound } = this.viewer;
     sound.muted = !sound.muted;
     this.#render();
   }
@@ -193,7 +197,7 @@ export class Player {
         this.#tiles.set(picture, tile);
         this.#notice.before(tile.element);
       }
-      tile.render(index + 1, picture.name === this.viewer.main, this.#overlays, this.viewer.refusal);
+      tile.render(index + 1, picture.name === this.viewer.main, this.viewer.behindLive ? HLS_OVERLAYS : this.#overlays, this.viewer.refusal);
     });
   }
 }

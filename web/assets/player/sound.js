@@ -6,33 +6,38 @@ import { html } from '../common/dom.js';
 export class Sound {
   /** Holds the audio elements. It shows nothing. */
   element = html('div', { hidden: true });
-  #muted;
-  #volume = 1;
+  /** A replay's video holds these while it plays, since its own controls change them too. @type {{muted: boolean, volume: number}} */
+  #settings;
 
   /** @param {boolean} muted */
   constructor(muted) {
-    this.#muted = muted;
+    this.#settings = { muted, volume: 1 };
   }
 
   /** It turns true by itself when the browser wants a click before it plays any sound. */
   get muted() {
-    return this.#muted;
+    return this.#settings.muted;
   }
 
   set muted(muted) {
-    this.#muted = muted;
+    this.#settings.muted = muted;
     this.#apply();
   }
 
   /** From 0 to 1. */
   get volume() {
-    return this.#volume;
+    return this.#settings.volume;
   }
 
   set volume(volume) {
-    if (Number.isNaN(Number(volume))) throw new RangeError('volume must be a number from 0 to 1');
-    this.#volume = Math.min(Math.max(volume, 0), 1);
+    if (!(volume >= 0 && volume <= 1)) throw new RangeError('volume must be a number from 0 to 1');
+    this.#settings.volume = Number(volume);
     this.#apply();
+  }
+
+  /** @param {HTMLVideoElement | undefined} video one that plays in place of the streams from now on, or none */
+  playThrough(video) {
+    this.#settings = Object.assign(video ?? {}, { muted: this.muted, volume: this.volume });
   }
 
   /**
@@ -54,10 +59,10 @@ export class Sound {
 
   #apply() {
     for (const speaker of this.element.querySelectorAll('audio')) {
-      speaker.muted = this.#muted;
-      speaker.volume = this.#volume;
+      speaker.muted = this.#settings.muted;
+      speaker.volume = this.#settings.volume;
       speaker.play().catch((error) => {
-        if (error.name === 'NotAllowedError' && !this.#muted) this.muted = true;
+        if (error.name === 'NotAllowedError' && !this.#settings.muted) this.muted = true;
       });
     }
   }

@@ -116,7 +116,7 @@ export class Viewer extends EventTarget {
   /** The stream that is watched at `quality`. The others get their lowest layer. While it has ended, a live one takes its place. */
   get main() {
     const now = performance.now();
-    return this.#focus.among(this.#lineup.shown.map((name) => ({ name, state: this.#stage.pictures.get(name)?.state(now) ?? 'starting' })));
+    return this.#focus.among(this.#lineup.shown.map((name) => ({ name, state: this.#fallback.prospect(now, this.#stage.pictures.get(name)) })));
   }
 
   set main(name) {

@@ -1,0 +1,13 @@
+# All commentaries play at once while their stream is away
+
+State: open
+
+Found by: a model tester of the pages (web-3)
+
+**How it shows.** `game`, `game.es` and `game.fr` came from separate senders, and `game` stopped for 10 s. Both commentaries played and became tiles, and the menu went. After `game` returned, all three played for 3 to 7 s. The same happens if the commentators start first.
+
+**Cause.** A door's `Commentaries` names a commentary only beside a live stream, so that a broadcast of nothing else can be played. The player follows the door's list.
+
+**Fix.** None was tried, for lack of time. The player could keep what it knows of a commentary while its stream is away. That would not help if the commentators start first.
+
+**Test.** "commentaries stay commentaries while their stream is away" in `web/test/lineup.test.js` is expected to fail.
