@@ -14,12 +14,17 @@ Found by: dark-until-next-check.md
 | A newcomer was seated twice at an edge that was cut from its viewers | Everyone could go back once, which was meant for movers whose edge had only stood still | Only a mover goes back. Others are told `unavailable` |
 | An edge that was healed seated twice what it carries, and shed half | Lapsed offers that connected late were held to `--seats` alone | They must also fit what the edge carries |
 | `full` for the processor, judged false | The judge was wrong. It reads whole seconds, and the crowd had left or the run had ended within one. The viewers seated at that moment needed more than half the core | In those two cases it counts those who played |
+| `queued` or `full` after a takeover on a stated path, judged false | The judge was wrong. An edge gives newcomers nothing of what its movers need to get their layers back, so it was full while it sent little. The judge saw only what was sent | It adds what those movers are owed. Its limits are as before |
+| A newcomer had no reason, though a door had told it `full` in time | Its silent edge had spoken again, without a picture. That called the search off, and the Go client dropped the refusal | The Go client reports such a refusal until its first frame. The player still drops one that comes after it has called its search off |
 
-**Open.** 8 of the first 2,500 seeds still fail.
+**Open.** After the first four fixes, 8 of the first 2,500 seeds failed.
 
 - Six are on paths that must be learnt. The four that we read are a flood at an edge that has just been restarted or healed, and so knows nothing of its path: see collapse.md. Rarely it is the processor that is not known.
 - In one, two doors of four were down, so a viewer's fourth offer was the first to be answered, and by an edge that was cut from its viewers. Its client said `door-busy`, which the judge takes only of HTTPS.
 - In one, a door that could send but not hear passed a crowd on to the other edge. The answers were lost, and held its seats for 1.5 s, in which others were told `full`. See offers-that-never-connect.md.
+
+After the last two fixes in the table, 7 of the first 2,500 seeds fail. Four are a flood on an unstated path while an edge is cut from its viewers.
+Two are one viewer told `full`: as a crowd vanishes, or as a paused edge wakes. One is `queued` beside two edges that seem full for their earlier viewers' layers, which the judge does not count.
 
 **Tried.** Not placing an offer whose client has hung up changed nothing: those clients were still waiting. Not sending an offer that is a second old to a doubted edge
 changed nothing either, since the time had gone at other doors. Both were taken out.
@@ -27,4 +32,5 @@ changed nothing either, since the time had gone at other doors. Both were taken 
 **Cost.** A newcomer that has failed at a doubted edge is kept from it until another viewer reaches it, or for up to 6 s after the last failure there. Meanwhile it asks more often than after `full`.
 
 **Tests.** `door-wakes` in `internal/sim`, of whose 20 seeds 14 fail without the fix. `TestARequestOnAnOpenConnectionIsStaleAfterAPause` in `intake`, "unless it has never played" of `TestOneOffer` in `placement`,
+`TestARefusalThatComesAfterTheEdgeWokeIsToldUntilThereIsAPicture` in `viewer`,
 and `TestAnOfferThatEndsUnconnectedGivesBackItsShareOfThePath` and `TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem` in `edge`. `TestKnownIssues/a-rush-during-a-fault-is-misled` is expected to fail.

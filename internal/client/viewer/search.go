@@ -102,7 +102,14 @@ func (v *Viewer) refused(now mono.Time, offer retry.Offer, err error) {
 			exhausted, v.lastWord = false, lastWord{cmp.Or(v.lastRefusal, err), until}
 		}
 		v.setback(now, err, exhausted && !first)
+	} else if answered && refusal.Temporary() && v.stillWaits(offer) {
+		v.observer.Failed(now, err)
 	}
+}
+
+// stillWaits reports whether an offer's search was called off for an earlier session that has yet to bring a first frame. Its refusal then explains the wait.
+func (v *Viewer) stillWaits(offer retry.Offer) bool {
+	return !v.closed && !v.hasPlayed && v.latest != nil && v.latest.granted < offer.At
 }
 
 // lastWord is a refusal that will end the viewer, unless an earlier offer is granted first.
