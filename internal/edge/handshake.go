@@ -47,10 +47,14 @@ func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn, right back
 }
 
 // abortIfBypassed has the backups abort the handshake of a stock client that reaches them, and not this edge. It would otherwise wait for 15 s or more.
-// One whose checks arrive may only be slow, unless others have failed too. Any goroutine may call it.
+// One whose checks arrive may only be slow, unless others have failed too and it ignores the edge's own. Any goroutine may call it.
 func (v *viewer) abortIfBypassed(now mono.Time) {
 	cover := &v.migration.cover
-	if !v.client.overlaps && cover.HeardElsewhereFor(now) >= bypassedAfter && (!v.session.Checked() || v.edge.reach.seemsCutOff(now)) {
+	switch heardFor := cover.HeardElsewhereFor(now); {
+	case v.client.overlaps, heardFor == 0, v.session.AnsweredAt() != 0, v.session.Checked() && !v.edge.reach.seemsCutOff(now):
+	case heardFor < bypassedAfter:
+		v.session.CheckInHandshake()
+	default:
 		cover.Abort()
 		v.session.Close()
 	}

@@ -8,8 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
@@ -22,6 +24,7 @@ func init() {
 	schedules["outlive-a-join-at-a-new-edge"] = schedule{outliveAJoinAtANewEdge, 4}
 	schedules["outlive-an-outage-in-a-drain"] = schedule{viewerHasAnOutageInADrain, 6}
 	schedules["unseen-edge"] = schedule{newcomersCannotHearTheirEdge, 4}
+	schedules["slow-newcomer-at-a-deserted-edge"] = schedule{slowNewcomerFollowsAVanishedViewer, 3}
 	schedules["outlive-a-cut"] = schedule{outliveACut, 8}
 	schedules["outlive-a-join-in-a-restart"] = schedule{outliveAJoinInARestart, 4}
 	schedules["outlive-a-backups-restart"] = schedule{backupRestartsDuringAJoin, 4}
@@ -202,6 +205,34 @@ func newcomersCannotHearTheirEdge(w *world) {
 	}
 	time.Sleep(10*time.Second + startWithin)
 	w.expect(crowd, 0, "had neither video nor an alert", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
+}
+
+// slowNewcomerFollowsAVanishedViewer has a slow handshake at a healthy edge that seems cut off.
+func slowNewcomerFollowsAVanishedViewer(w *world) {
+	w.startMigrating(3)
+	w.vanish(w.seatOn(w.edges[0], 1))
+	time.Sleep(10 * time.Second)
+	crowd := w.arrive(1, 0)
+	crowd[0].stock, crowd[0].query = true, "?edge=edge-1"
+	until := now() + between(w, 2300*time.Millisecond, 4*time.Second)
+	crowd[0].wire = func(open func(dial.Receiver) dial.Wire, receiver dial.Receiver) dial.Wire {
+		return slowHandshake{open(receiver), until}
+	}
+	time.Sleep(8 * time.Second)
+	w.expect(crowd, 0, "has no video", func(v *watcher) bool { return !v.watchesAt(now()) })
+	w.viewers = nil // the promises' limits do not hold for so slow a client
+}
+
+// slowHandshake loses a client's DTLS flights for a while.
+type slowHandshake struct {
+	dial.Wire
+	until time.Duration
+}
+
+func (s slowHandshake) Send(to transport.Candidate, datagram []byte) {
+	if now() >= s.until || transport.Classify(datagram) != transport.KindDTLS {
+		s.Wire.Send(to, datagram)
+	}
 }
 
 // backupLacksAStream cuts a backup from the origin of one of the sessions' two streams, and then stops their edge.

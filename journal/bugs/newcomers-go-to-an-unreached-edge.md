@@ -15,3 +15,4 @@ The finds are history-25 and night-9 of f187c207. About 40% of newcomers got nei
 **Test.** In the schedule `unreached-edge`, 21 of 60 newcomers had neither video nor an alert before.
 It also showed that a viewer who had sent under three reports was never handed over from such an edge. Unanswered ICE checks now count too.
 A campaign of faults showed that the first five got no alert if only the edge's own packets were lost. A lost viewer now suffices (`unseen-edge`).
+That alone aborted slow handshakes at a healthy edge whose last viewer had vanished, as a model tester found (last-1). So a client that answers the edge's check is spared (`slow-newcomer-at-a-deserted-edge`).

@@ -53,6 +53,13 @@ func (c *Conn) Check() {
 	c.sendCheck(c.check)
 }
 
+// CheckInHandshake is Check for any goroutine, and a session that has yet to connect. AnsweredAt shows the answer.
+func (s *Session) CheckInHandshake() {
+	if s.Checked() {
+		s.Do(func(mono.Time) { s.conn.Check() })
+	}
+}
+
 // ForgetCheck makes the next Check a new one, whose answer shows that all that was sent before it has arrived or is lost.
 func (c *Conn) ForgetCheck() { c.check = nil }
 
@@ -96,7 +103,9 @@ func (c *Conn) consented(now mono.Time, from path, datagram []byte) {
 		c.moveTo(from)
 		c.heard = now
 	case answers(c.check) && from == c.path:
-		c.heard, c.check, c.checkAnswered = now, nil, now
+		if c.heard, c.check, c.checkAnswered = now, nil, now; c.keys == nil {
+			c.session.answeredAt.Store(int64(now))
+		}
 	case c.prompter != nil && c.prompter.tries > 0 && response.TransactionID == c.prompter.id:
 		c.promptAnswered(now)
 	}

@@ -141,6 +141,7 @@ func (s *Session) Probe(since mono.Time) {
 }
 
 // AnsweredAt returns when a standby first sent the latest of its checks that the viewer has answered.
+// For a session in its handshake, it is when the answer came.
 func (s *Session) AnsweredAt() mono.Time { return mono.Time(s.answeredAt.Load()) }
 
 func (s *standby) wakeAfter(now mono.Time, d time.Duration) {
