@@ -12,8 +12,8 @@ import (
 // introduceWithin is how long a viewer's answer waits for its backups.
 const introduceWithin = maxRoundTrip + 20*time.Millisecond
 
-// firstCallWithin adds the round trips of TCP and TLS.
-const firstCallWithin = introduceWithin + 2*maxRoundTrip
+// firstCallWithin adds the three round trips that opening a connection takes.
+const firstCallWithin = introduceWithin + 3*maxRoundTrip
 
 // returnWithin is how long an edge that has left is expected back.
 const returnWithin = time.Minute
