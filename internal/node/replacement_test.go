@@ -63,3 +63,21 @@ func replaceASession(t *testing.T, ended string, drains bool) {
 		}
 	}
 }
+
+func TestAReplacementWhoseAnswerWasLostCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, "the repeated offer takes a second seat") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		f := newMigratingFleet(t)
+		viewerToken := f.token(token.Watch, "cup")
+		old := f.connect(viewerToken, dial.Options{}).Grant
+		for range 2 {
+			f.ask(viewerToken, "?ticket="+old.Ticket+"&replaces="+path.Base(old.Location), dial.Options{})
+		}
+		if f.edges[0].edge.Stats().Viewers != 1 {
+			t.Error("the repeated offer takes a second seat")
+		}
+	})
+}

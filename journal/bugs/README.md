@@ -25,6 +25,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
+- [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
 - [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
 - [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
 - [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
