@@ -27,6 +27,7 @@ It also finds that a transfer cannot be taken back, and that its late copy must 
 | Case | Why |
 |---|---|
 | [An edge fails within a few ticks of getting a session](bugs/edge-and-first-backup-fail-together.md) | The fix needs a hold that is in two pacts at once |
+| [An edge fails as its sessions change their panel](bugs/new-panel-uncovers-sessions.md) | Likewise |
 | [Firefox selects no lower edge](bugs/interim-edge-gets-no-feedback.md) | No way is known without more open ports |
 | [Half of a fleet dies](bugs/tied-panel-elects-no-backup.md), or [one of two zones](bugs/a-lost-zone-is-not-covered.md), or [a backup with most arbiters](bugs/backup-and-arbiter-fail-together.md) | The rest cannot tell that from a cut |
 | [An edge dies in a handshake](bugs/edge-dies-in-a-handshake.md) of a passive client, or beside a backup that is cut off | Not tried |

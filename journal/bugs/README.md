@@ -57,6 +57,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
+- [An edge's death uncovered other edges' sessions for a quarter of a second](new-panel-uncovers-sessions.md)
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)

@@ -209,6 +209,9 @@ func (p *peer) finish(c *call, sentAt mono.Time, reply *Reply, err error) {
 	now, before := s.clock.look(), p.view.Load()
 	if p.calling = false; err != nil || p.calls == nil {
 		p.close()
+		if p.health != down {
+			p.downAt = c.at
+		}
 		p.health, *reply = down, Reply{}
 	} else {
 		p.connected, p.roundTrip = true, min(p.roundTrip, now.Sub(sentAt))

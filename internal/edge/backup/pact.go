@@ -100,7 +100,7 @@ func (p *peer) tendPact(now mono.Time) mono.Time {
 		t.usedAt = now
 	}
 	// A panel that has lost a node, or has given some of its votes, might not decide the next failure.
-	t.ending = t.ending || !t.panel.whole() || t.panel.claimed || !p.condition.Willing || now.Sub(t.usedAt) > emptyLimit
+	t.ending = t.ending || t.panel.worn(now, t.id) || t.panel.claimed || !p.condition.Willing || now.Sub(t.usedAt) > emptyLimit
 	return min(next, now.NextBeat(lease.RenewInterval))
 }
 

@@ -48,14 +48,26 @@ func (n *panel) keepInTouch() {
 	}
 }
 
-// whole reports whether every arbiter still answers, and is in service.
-func (n *panel) whole() bool {
+// worn reports whether the panel has lost a node, and is to be replaced now.
+//
+// That takes the sessions out of the pact for a moment, and those whose other backup is the lost node cannot enter the next
+// until their pact with it is decided. So while the rest can elect the backup, a node that refuses calls is given as long as a silent one.
+func (n *panel) worn(now mono.Time, pact lease.Pact) bool {
+	var rest lease.Tally
+	lacks := false
 	for i, p := range n.peers {
-		if p.health != up || !p.listed || p.process != n.voters[i].Process {
-			return false
+		switch {
+		case !p.listed || p.process != n.voters[i].Process:
+			return true
+		case p.health == up:
+			rest[i] = pact.Backup
+		case now.Sub(p.downAt) >= callTimeout:
+			return true
+		default:
+			lacks = true
 		}
 	}
-	return true
+	return lacks && rest.Winner(&n.voters, pact) != pact.Backup
 }
 
 // press claims a pact for one side if that is due. It returns the winner if that is known, and when to call it again if no arbiter answers first.

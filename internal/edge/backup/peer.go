@@ -49,6 +49,7 @@ type peer struct {
 	unheard    []string              // the arbiters that it cannot call
 	candidates []transport.Candidate // the latest that it has told of, which outlast its process
 	roundTrip  time.Duration         // the shortest so far
+	downAt     mono.Time             // when the first of its latest run of failed calls was made
 	failedAt   mono.Time             // when this edge last won a pact from it. It must answer a later call before the next
 	restUntil  mono.Time
 
