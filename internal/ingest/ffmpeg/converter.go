@@ -82,8 +82,7 @@ func (c *Converter) Write(packet feed.Packet) {
 func (c *Converter) Stranded() time.Duration { return time.Since(c.enteredAt) }
 
 func (c *Converter) start(now time.Time, first feed.Packet) {
-	c.format = sourceFormat{}
-	c.format.changesAt(c.job.video, first)
+	c.format.beginAt(c.job.video, first)
 	var err error
 	c.startedAt, c.probe = now, probe{pts: first.PTS, sentAt: now}
 	if c.child, err = startChild(c.program, c.job, first.DTS, c.emit); err != nil {

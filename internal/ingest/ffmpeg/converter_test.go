@@ -142,3 +142,26 @@ func TestALadderHoldsAtMostOneSlideBack(t *testing.T) {
 		t.Errorf("it holds %d slides back", 20-len(layer))
 	}
 }
+
+func TestPicturesSkippedAfterEachKeyframeCostAtMostOneChild(t *testing.T) {
+	for _, c := range []struct {
+		rates            []int // of each group
+		skipped, changes int
+	}{{[]int{30, 30, 30, 30, 30, 30}, 3, 1}, {[]int{30, 30, 30, 60, 60, 60}, 3, 2}, {[]int{5, 30, 5, 30, 30, 30}, 0, 2}} {
+		var format sourceFormat
+		changes := 0
+		for group, rate := range c.rates {
+			key := feed.Packet{DTS: time.Duration(group) * 2 * time.Second, Data: []byte("\x00\x00\x01\xb3\x28\x01\x68\x13")}
+			if format.changesAt(feed.MPEG2Video, key) {
+				format.beginAt(feed.MPEG2Video, key)
+				changes++
+			}
+			for i := 1 + c.skipped; i < 2*rate; i++ {
+				format.changesAt(feed.MPEG2Video, feed.Packet{DTS: key.DTS + time.Duration(i)*time.Second/time.Duration(rate)})
+			}
+		}
+		if changes != c.changes {
+			t.Errorf("the child is replaced %d times for %+v", changes, c)
+		}
+	}
+}

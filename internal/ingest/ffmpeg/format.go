@@ -18,6 +18,8 @@ const (
 type sourceFormat struct {
 	width, height int
 	first, group  span // the child's first pictures, and those since the last entry point
+	// These are seconds between pictures, or zero until a group has ended: in the source's latest group, and when the child began.
+	latest, atStart float64
 }
 
 // span is a run of pictures.
@@ -36,6 +38,12 @@ func (s *span) add(dts time.Duration) {
 
 func (s *span) interval() float64 { return (s.until - s.from).Seconds() / float64(s.pictures-1) }
 
+// beginAt takes a new child's first picture.
+func (f *sourceFormat) beginAt(codec feed.Codec, picture feed.Packet) {
+	*f = sourceFormat{latest: f.latest}
+	f.changesAt(codec, picture)
+}
+
 // changesAt takes the next picture, and reports whether a new child should begin with it.
 func (f *sourceFormat) changesAt(codec feed.Codec, picture feed.Packet) bool {
 	if f.group.add(picture.DTS); f.first.pictures < ratePictures {
@@ -52,7 +60,12 @@ func (f *sourceFormat) changesAt(codec feed.Codec, picture feed.Packet) bool {
 	if f.group.until-f.group.from < time.Second {
 		return false
 	}
-	faster := f.first.interval() > maxSpeedup*f.group.interval()
-	f.group = span{}
-	return faster
+	if f.atStart == 0 {
+		// If the groups on both sides of a slow start are faster, the encoder skips pictures after keyframes, and another child would do no better.
+		if f.atStart = f.first.interval(); f.latest != 0 {
+			f.atStart = min(f.atStart, max(f.latest, f.group.interval()))
+		}
+	}
+	f.latest, f.group = f.group.interval(), span{}
+	return f.atStart > maxSpeedup*f.latest
 }
