@@ -116,6 +116,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
+- [A browser's own player waited 4 s for a slow stream's index](slow-stream-held-its-index-back.md)
 - [A ladder restarted ffmpeg at every keyframe](ladder-restarted-at-every-keyframe.md)
 - [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)

@@ -44,6 +44,15 @@ func (s *Stream) GoodMomentForAAC() bool {
 	if !s.Live() || s.AudioOnly() || running[len(running)-1].rendition != AAC {
 		return true
 	}
-	video, audio := running[0].window, s.tracks[AAC].window
-	return len(video) > 0 && len(audio) > 0 && video.last().number == audio.last().number && len(audio.last().parts) == 0
+	video, audio := running[0], &s.tracks[AAC]
+	// Video opens a segment only at its second picture, which in a slow stream is long after the audio has.
+	justOpened, sincePicture := video.cutter != nil && video.cutter.samples == 1, audio.newest-video.newest
+	const farApart = slotLength - minPartLength
+	if sincePicture > farApart || justOpened && video.newest-video.cutter.segment.Start > farApart {
+		return true // with pictures so far apart, no better moment will come
+	}
+	if len(video.window) == 0 || len(audio.window) == 0 || video.window.last().number != audio.window.last().number {
+		return false
+	}
+	return len(audio.window.last().parts) == 0 || justOpened && sincePicture < minPartLength
 }

@@ -91,3 +91,31 @@ func TestOpusIsCutWhereTheVideoIs(t *testing.T) {
 		t.Errorf("they begin %v apart", apart.Duration())
 	}
 }
+
+func TestASlowStreamHasAGoodMomentForAACInEverySegment(t *testing.T) {
+	for _, every := range []int{1, 5, 10, 25, 50, 100, 250} { // of 25 pictures a second
+		for _, phase := range []float64{0.03, 0.7, 1.5} {
+			p, frames := newPackager(""), sent(1, 2*time.Second, phase, 24)
+			aac := cmaf.AACInit.Silence(frames[0].Position, noon+30*media.Second)
+			pictures, goodAt := 0, frames[0].Position
+			for _, frame := range frames {
+				if frame.Track == media.Audio || pictures%every == 0 {
+					p.Add(frame)
+				}
+				if frame.Track != media.Audio {
+					pictures++
+				}
+				for ; aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
+					p.AddAAC("encoder", aac[0])
+				}
+				if newest := p.Revision(); p.GoodMomentForAAC() {
+					if goodAt = frame.Position; every < 50 && pictures > 50 && newest[0].Number != newest[AAC].Number {
+						t.Fatalf("with one picture in %d at phase %v, a player would start at %v", every, phase, newest)
+					}
+				} else if frame.Position-goodAt > slotLength {
+					t.Fatalf("with one picture in %d at phase %v, an index waits for over a segment", every, phase)
+				}
+			}
+		}
+	}
+}
