@@ -55,6 +55,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
 - [One burst of loss in its handshake made a browser leave a healthy edge](burst-in-a-browsers-handshake.md)
 - [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
+- [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
 - [An edge's death uncovered other edges' sessions for a quarter of a second](new-panel-uncovers-sessions.md)
@@ -116,6 +117,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
+- [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
 - [A browser's own player waited 4 s for a slow stream's index](slow-stream-held-its-index-back.md)
 - [A ladder restarted ffmpeg at every keyframe](ladder-restarted-at-every-keyframe.md)
 - [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)

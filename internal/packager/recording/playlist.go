@@ -95,13 +95,24 @@ func (t *take) sound(r hls.Rendition, growing bool) (segments []stored) {
 // fillFrom returns from where a rendition is filled whose first segment begins at a position.
 // Retention trims each rendition at its own segments, and nothing may take the numbers of those that it has deleted.
 func (t *take) fillFrom(first media.Position) media.Position {
-	switch {
-	case !t.trimmed:
+	if !t.trimmed {
 		return t.start
-	case first-t.start <= maxHole:
-		return first
 	}
-	return onGrid(t.start + fillerLength - 1)
+	if start := t.listedStart(); first-start > maxHole {
+		return onGrid(start + fillerLength - 1)
+	}
+	return first
+}
+
+// listedStart returns where the take begins without the segments that came late. No replay lists those, and they outlive their neighbours.
+func (t *take) listedStart() media.Position {
+	start := t.end
+	for _, segments := range t.segments {
+		if i := slices.IndexFunc(segments, func(s stored) bool { return !s.late }); i >= 0 {
+			start = min(start, segments[i].start)
+		}
+	}
+	return start
 }
 
 func onGrid(position media.Position) media.Position { return position - position%fillerLength }

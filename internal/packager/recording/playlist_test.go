@@ -128,3 +128,47 @@ func TestALayerKeepsItsNumbersWhenItsOwnSegmentsHaveExpired(t *testing.T) {
 		}
 	}
 }
+
+// expireBySeconds lets 45 s of a recording expire, and fails if a number of its replay ever stands for two entries.
+func expireBySeconds(t *testing.T, tracks ...[]*media.Frame) {
+	t.Helper()
+	dir, segments := t.TempDir(), packaged(tracks...)
+	record(t, dir, segments)
+	f, names := testkit.Must(openFolder(dir, game, noSync)), map[[2]int]string{}
+	for _, s := range segments {
+		testkit.Must(0, os.Chtimes(filepath.Join(f.path, s.Name), time.Time{}, hls.Time(s.End)))
+	}
+	for limit := noon; limit < noon+45*media.Second; limit += media.Second {
+		testkit.Must(0, f.expire(hls.Time(limit), true))
+		whole := testkit.Must(Read(dir, game))
+		for _, r := range []hls.Rendition{0, 1, hls.Opus} {
+			first, _ := whole.NumberingOf(whole, r)
+			for i, entry := range whole.Playlist(r, true).Entries {
+				number := [2]int{int(r), int(first) + i}
+				if before, known := names[number]; known && before != entry.Name {
+					t.Fatalf("in %v after %v, %s has taken the number of %s", r, (limit - noon).Duration(), entry.Name, before)
+				}
+				names[number] = entry.Name
+			}
+		}
+	}
+}
+
+func TestRetentionChangesNoEntryOfLayersThatAreNotAligned(t *testing.T) {
+	for _, apart := range []float64{0.4, 1, 1.6} {
+		expireBySeconds(t, trackOf(1, 0, 0, 60), trackOf(1, 1, apart, 60), trackOf(1, media.Audio, 0, 60))
+	}
+}
+
+func TestRetentionChangesNoEntryWhereALayerHasPaused(t *testing.T) {
+	for _, back := range []float64{12, 18, 36, 37} {
+		expireBySeconds(t, trackOf(1, 0, 0, 60), trackOf(1, 1, 0, 7), trackOf(1, 1, back, 60), trackOf(1, media.Audio, 0, 60))
+	}
+}
+
+func TestRetentionChangesNoEntryWhereTheAudioHasPaused(t *testing.T) {
+	if testkit.ExpectFailure(t, `still-\S+ has taken the number of video`) {
+		return
+	}
+	expireBySeconds(t, trackOf(1, 0, 0, 60), trackOf(1, 1, 0, 60), trackOf(1, media.Audio, 0, 7), trackOf(1, media.Audio, 36, 60))
+}
