@@ -117,6 +117,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
+- [AAC with a spelled-out layout stayed silent after an outage of SRT](srt-forgot-a-spelled-out-layout.md)
 - [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
 - [A browser's own player waited 4 s for a slow stream's index](slow-stream-held-its-index-back.md)
 - [A ladder restarted ffmpeg at every keyframe](ladder-restarted-at-every-keyframe.md)

@@ -22,6 +22,7 @@ type Reader struct {
 	program uint16
 	list    []feed.Track
 	joiners map[int]*joiner // for the video tracks
+	layouts map[int][]byte  // for the AAC tracks that have spelled one out
 	ready   []feed.Packet
 
 	clockStarted bool
@@ -31,7 +32,7 @@ type Reader struct {
 // NewReader returns a reader that takes from in only as much as it needs for the next packet.
 func NewReader(in io.Reader) *Reader {
 	f := newFilter(in)
-	return &Reader{filter: f, demuxer: astits.NewDemuxer(context.Background(), f,
+	return &Reader{filter: f, layouts: map[int][]byte{}, demuxer: astits.NewDemuxer(context.Background(), f,
 		astits.DemuxerOptPacketSize(packetBytes), astits.DemuxerOptPacketSkipper(f.skips), astits.DemuxerOptPacketsParser(f.skipsUnit))}
 }
 
@@ -129,6 +130,9 @@ func (r *Reader) readPES(number uint16, pes *astits.PESData) error {
 	case !timed:
 	case track.Codec == feed.Opus:
 		r.splitOpus(packet)
+	case track.Codec == feed.AAC:
+		packet.Data = r.withLayout(track.ID, packet.Data)
+		fallthrough
 	default:
 		r.ready = append(r.ready, packet)
 	}
