@@ -11,6 +11,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
+- [A restart after a rotation stops a public fleet's live HLS players](restart-forgets-retired-keys.md)
+- [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
