@@ -10,6 +10,6 @@ Found by: a model tester of recordings, HLS and the gateway (reel-1)
 
 **The fix.** The latest group's rate outlives a child. A start counts as no slower than the slower of the group before it and the group that it begins.
 
-**Cost.** Such a source still has one needless restart, at its second keyframe. Its ffmpeg may learn too low a frame rate, and then the layers exceed their bitrates. That was not measured.
+**Cost.** Such a source still has one needless restart, at its second keyframe. One whose groups differ by over 30% has more: OpenH264's own skipping gave 2 processes in 16 s, where it had given 7. Its ffmpeg may learn too low a frame rate, and then the layers exceed their bitrates. That was not measured.
 
 **Test.** `TestPicturesSkippedAfterEachKeyframeCostAtMostOneChild`.

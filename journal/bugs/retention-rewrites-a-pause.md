@@ -12,4 +12,6 @@ Found by: a model tester of recordings, HLS and the gateway (reel-3)
 
 **What is open.** The audio's segment is listed, so it still does. Ageing it by the end of its frames was not tried: after a pause of the whole sender, that would leave a take with a picture and no audio.
 
-**Tests.** `TestRetentionChangesNoEntryWhereALayerHasPaused`. `TestRetentionChangesNoEntryWhereTheAudioHasPaused` is expected to fail.
+One entry of a paused layer can also change. If it returned a little after its stand-in's segment ended, its first picture is shown early, under a `cut-` name. It loses that name when the stand-in leaves the list. In the one run with hls.js, the error was not fatal, and the longest freeze was 0.3 s.
+
+**Tests.** `TestRetentionChangesNoEntryWhereALayerHasPaused`. `TestRetentionChangesNoEntryWhereTheAudioHasPaused` and `TestRetentionKeepsTheEntryAtWhichALayerReturnedOutOfStep` are expected to fail.

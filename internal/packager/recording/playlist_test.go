@@ -172,3 +172,10 @@ func TestRetentionChangesNoEntryWhereTheAudioHasPaused(t *testing.T) {
 	}
 	expireBySeconds(t, trackOf(1, 0, 0, 60), trackOf(1, 1, 0, 60), trackOf(1, media.Audio, 0, 7), trackOf(1, media.Audio, 36, 60))
 }
+
+func TestRetentionKeepsTheEntryAtWhichALayerReturnedOutOfStep(t *testing.T) {
+	if testkit.ExpectFailure(t, `, video1-\S+ has taken the number of cut-\d+-\d+-video1`) {
+		return
+	}
+	expireBySeconds(t, trackOf(1, 0, 0, 60), trackOf(1, 1, 0, 7), trackOf(1, 1, 36.1, 60), trackOf(1, media.Audio, 0, 60))
+}
