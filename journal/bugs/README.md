@@ -546,3 +546,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Go live shows the frame from before the rewind](go-live-shows-an-old-frame.md)
 - [An earlier narrower token's timer ends a session early](old-timer-ends-a-narrowed-session.md)
 - [A rush at an empty edge sets its pace to zero, and a shard spins](a-pace-of-zero-spins-a-shard.md)
+- [A page's request fails a browser test that is over](route-fails-a-finished-browser-test.md)

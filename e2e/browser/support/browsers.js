@@ -1,7 +1,7 @@
 import { writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { chromium } from 'playwright-core';
-import { Program, installed, scratch } from './programs.js';
+import { beforeProgramsStop, Program, installed, scratch } from './programs.js';
 
 /** @import { TestContext } from 'node:test' */
 
@@ -39,6 +39,8 @@ export async function openPage(t, url, flags = []) {
   const browser = await chromium.launch({ executablePath: findChromium(), args: [...CHROMIUM_FLAGS, ...flags] });
   t.after(() => browser.close());
   const page = await browser.newPage({ viewport: { width: 1100, height: 540 } });
+  // A page reconnects as its fleet stops, and a route that passed that request on would fail a test that is over.
+  beforeProgramsStop(t, async () => page.isClosed() || page.unrouteAll({ behavior: 'ignoreErrors' }));
   page.setDefaultTimeout(15_000);
   page.on('pageerror', (error) => Promise.reject(error));
   page.on('console', (message) => /Content Security Policy/.test(message.text()) && Promise.reject(new Error(message.text())));

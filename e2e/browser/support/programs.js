@@ -44,6 +44,18 @@ export function installed(...names) {
   return path;
 }
 
+/** @type {WeakMap<TestContext, (() => Promise<unknown>)[]>} */
+const firstSteps = new WeakMap();
+
+/**
+ * Runs a step at a test's end, before any of its programs is stopped.
+ * @param {TestContext} t
+ * @param {() => Promise<unknown>} step
+ */
+export function beforeProgramsStop(t, step) {
+  firstSteps.set(t, [...(firstSteps.get(t) ?? []), step]);
+}
+
 /** A process that ends with its test. */
 export class Program {
   /** Standard output and error so far. */
@@ -61,8 +73,9 @@ export class Program {
     this.#child = spawn(path, args, { env: { ...process.env, ...env } });
     this.#closed = once(this.#child, 'close');
     for (const stream of [this.#child.stdout, this.#child.stderr]) stream.on('data', (text) => (this.output += text));
-    t.after(() => {
+    t.after(async () => {
       if ('error' in t && t.error) t.diagnostic(`${basename(path)} ${args[0]} printed:\n${this.output.slice(-OUTPUT_SHOWN)}`);
+      for (const step of firstSteps.get(t)?.splice(0) ?? []) await step();
       return this.stop();
     });
   }
