@@ -89,3 +89,25 @@ func (c *cluster) watchAsStock(door *Node, query string) string {
 	c.Cleanup(func() { viewer.Close() })
 	return *location.path.Load()
 }
+
+func TestAChangeAtAFarDoorFollowsOneAtANearDoor(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, "got 503 .*unavailable") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c, paths := newCluster(t), valves{}
+		origin, edge := c.add("origin", "origin", paths.to(c, "edge")), c.add("edge", "edge")
+		c.publish(origin, "game", 0)
+		time.Sleep(3 * time.Second)
+		session := c.watchAsStock(edge, "")
+		go func() {
+			for ; c.Context().Err() == nil; time.Sleep(time.Millisecond) {
+				paths["origin>edge"].back = 40 * time.Millisecond
+			}
+		}()
+		for i, door := range []*Node{origin, edge, origin} {
+			c.expect(c.renew(door.self.URL+session, c.tokenFor(fmt.Sprint("ann", i), token.Watch), 0), 204, "")
+		}
+	})
+}

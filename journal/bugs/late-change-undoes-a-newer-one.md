@@ -1,6 +1,6 @@
 # A change that was held up undoes a newer, confirmed one
 
-Ids: tally-1, tally-2 and tally-3 of 813800dd; true-1, true-2, true-3 and true-5 of 14e35432
+Ids: tally-1, tally-2 and tally-3 of 813800dd; true-1, true-2, true-3 and true-5 of 14e35432; last-5 of 7e40644e
 State: partly fixed
 Found by: model testers, on the core and on the doors' answers
 
@@ -15,5 +15,7 @@ Found by: model testers, on the core and on the doors' answers
 **Cost.** A `PATCH` without a number takes one more round trip between its door and its node. For 0.5 s after a pause, a door refuses such changes and messages by HTTP/2 with 503.
 
 **Limits.** Both nodes must have this release. The dates do not migrate, so two changes without numbers can still swap if the session moves between their arrivals, within 4 s of the first (true-2). `TestARenewalThatWasHeldUpIsNotTakenAfterAMigration` is expected to fail. Refusing all that is older than a migration would also refuse the ICE restart with which a client answers its edge's death; sending the dates to the backups was not tried, for lack of time. No server can date a request that the network holds before it reaches a door; only the client's `serial` orders those.
+
+A date is early by the way from the node to the door. So a change at a far door, straight after one at a near door, is refused as overtaken, which f187c207 did not do (last-5). Sending it again works. `TestAChangeAtAFarDoorFollowsOneAtANearDoor` is expected to fail.
 
 **Tests.** `TestARenewalThatWasHeldUpBetweenNodesIsNotTakenLater` in `node`, and `TestARequestThatIsReadJustAfterAStandstillHasNoDate` in `control/intake`. Mutes and ICE restarts were checked only by the finds' scripts.
