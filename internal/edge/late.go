@@ -14,7 +14,12 @@ const (
 	// So it may be snugGrace later on a link with a little room, and ampleGrace on one that carries half as much again.
 	// Once a later keyframe has left, that does the same. The larger grace leaves a quarter of a second for a radio's stall, within 2 s.
 	snugGrace, ampleGrace = 450 * time.Millisecond, 900 * time.Millisecond
+	// A crowd's goodbyes are soon over. The lag and the losses that they cause outlast them by up to this long.
+	overrunOutlasted = 1500 * time.Millisecond
 )
+
+// NoteOverrun tells the edge that more connections are closing than its media can make way for. Any goroutine may call it.
+func (e *Edge) NoteOverrun(now mono.Time) { e.overrunAt.Store(int64(now)) }
 
 // sharesDelay reports whether the viewer is late only because its edge is recovering from a want of processor time, or from a burst.
 // It then leaps to keyframes sooner, and its repairs get the most grace (journal/pressure.md). Its frames keep their deadline.
@@ -37,6 +42,8 @@ func (v *viewer) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
 	switch behind := v.edge.control.behind(); {
 	case v.sharesDelay():
 		transit -= ampleGrace
+	case behind && now.Sub(mono.Time(v.edge.overrunAt.Load())) < overrunOutlasted:
+		transit -= min(v.repairGrace(), snugGrace)
 	case behind && v.edge.control.controller.NoDoor && !v.shard.inDebt() && !v.edge.control.decided().Measured:
 		// No crowd can deepen this edge's lag, and repairs are few.
 		// It was that lag that made the viewer notice the loss late. Refused, it would ask ten times more.

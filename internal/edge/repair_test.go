@@ -234,3 +234,14 @@ func TestARequestThatFindsTheEdgesPathFullIsAnsweredInTheViewersNextTick(t *test
 		t.Errorf("%d repairs were sent", v.shard.repairs.Load())
 	}
 }
+
+func TestRepairsGetSomeGraceJustAfterACrowdsGoodbyes(t *testing.T) {
+	for ago, want := range map[time.Duration]int{0: 1, 5 * time.Second: 0} {
+		v, key := lateViewer()
+		v.edge.control.decided().Pressure, v.progress.queued = pressure.Late, 500*time.Millisecond
+		v.edge.NoteOverrun(mono.Start.Add(time.Second - ago))
+		if got := askForPacket(v, key+10, 1); got != want {
+			t.Errorf("%v after the goodbyes, a frame of 0.9 s ago got %d repairs", ago, got)
+		}
+	}
+}

@@ -33,8 +33,8 @@ func (n *Node) makeWay(bytes int) {
 // which is over before the overload controller's next sample.
 func (n *Node) yieldToGoodbye() {
 	const packets = 2 // one each way
-	if n.endpoint != nil && !n.plan.statesPath() {
-		n.endpoint.Yield(mono.Now(), packets)
+	if n.endpoint != nil && !n.plan.statesPath() && !n.endpoint.Yield(mono.Now(), packets) && n.edge != nil {
+		n.edge.NoteOverrun(mono.Now())
 	}
 }
 

@@ -165,3 +165,18 @@ Not tried: making the newest viewers surplus by the requests and the feedback of
 **Since then.** With [credits and the ledger](../join-credits.md), `a-stated-rate-lets-a-crowd-in` no longer showed in 100 seeds, and `collapse-stated-rate` is an ordinary schedule.
 
 `TestKnownIssues` now has `requests-fill-the-path`, `a-flood-at-an-empty-edge`, `a-flood-is-not-always-carried`, `a-flood-is-refused-early`, `a-narrowed-path-is-slow-to-learn`, `goodbyes-overflow-the-path` and `movers-overflow-the-path`.
+
+## Repairs after the goodbyes
+
+Seed 2 of `collapse-goodbyes` failed at 138626ad, as 1 of 16 did at f187c207. An edge that was behind its own pace gave repairs no grace, so a packet that was lost again and again in the overflow cost its group.
+For 1.5 s after more connections have closed than media could yield to, repairs now get 450 ms of grace (`TestRepairsGetSomeGraceJustAfterACrowdsGoodbyes`).
+
+| Change | Failing seeds of 40: `collapse-goodbyes`, `tight-goodbyes` |
+|---|---|
+| None | 1, 4 |
+| Yielding one packet for each goodbye; or four | 0, 5; or 1, 16 |
+| That grace whenever the edge is behind its pace | 0, 3, but it repairs frames that are stale for good |
+| A grace of 900 ms after goodbyes | 0, 2 |
+| The present one | 0, 2 |
+
+The sample is small. In one seed of `tight-goodbyes`, 51 pictures now stand for over 1 s, where 7 did.

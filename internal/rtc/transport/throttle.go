@@ -86,16 +86,17 @@ func (e *Endpoint) MakeWay(bytes int) { e.shards[0].throttle.aside.Add(int64(Seg
 
 // Yield holds media back for some packets that have passed beside the port. Unlike MakeWay it counts no traffic,
 // since they may have taken another path. No tick is held until it is overdue, or the video would freeze. Any goroutine may call it.
-func (e *Endpoint) Yield(now mono.Time, packets int) {
+func (e *Endpoint) Yield(now mono.Time, packets int) (yielded bool) {
 	until := now.Add(longestYield)
 	for _, s := range e.shards {
 		if now.Sub(mono.Time(s.place.until.Load())) < longestYield {
 			until = min(until, mono.Time(s.place.due.Load()).Add(pressure.OverdueLag))
 		}
 	}
-	if max(now, mono.Time(e.packets.freeAt.Load())) < until {
+	if yielded = max(now, mono.Time(e.packets.freeAt.Load())) < until; yielded {
 		e.packets.charge(now, int64(packets), backlogBurst)
 	}
+	return yielded
 }
 
 // Pause holds media back for a while, whatever the limit. Any goroutine may call it.
