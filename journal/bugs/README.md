@@ -47,6 +47,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A crowd that waits for one broadcast keeps another's newcomers out](waiters-use-up-the-join-credits.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
+- [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
+- [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 
 ## Partly fixed
 
