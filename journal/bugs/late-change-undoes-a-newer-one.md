@@ -19,3 +19,5 @@ Found by: model testers, on the core and on the doors' answers
 A date is early by the way from the node to the door. So a change at a far door, straight after one at a near door, is refused as overtaken, which f187c207 did not do (last-5). Sending it again works. `TestAChangeAtAFarDoorFollowsOneAtANearDoor` is expected to fail.
 
 **Tests.** `TestARenewalThatWasHeldUpBetweenNodesIsNotTakenLater` in `node`, and `TestARequestThatIsReadJustAfterAStandstillHasNoDate` in `control/intake`. Mutes and ICE restarts were checked only by the finds' scripts.
+
+**Review.** A model reviewer who did not write the change found that the tests of a standstill and of the order of renewals keep their cases. Both are newer than f187c207.

@@ -15,4 +15,4 @@ Found by: the schedule `selective-split-drain`
 **Test.** The schedules `split-drain` and `selective-split-drain`.
 
 **Review.** A model reviewer who did not write the change accepted the head start. Without it, 9 of 12 seeds failed, and those were exactly the ones whose primary was at origin-2.
-The schedules `webhooks-*` have the same head start. Without it, 1 of their 40 older runs failed, with a true event that named the other origin. No check or limit has changed.
+Every schedule whose first sender names its origin now has that head start, so none of those tests a sender at a booting origin. Without it, 1 of 40 runs of `webhooks-*` failed, with a true event that named the other origin. No check or limit has changed.
