@@ -63,7 +63,7 @@ func (w *world) knewItsEdgeFailedIn(v *watcher, wait span) bool {
 	})
 }
 
-// hadRoom reports whether, for some seconds around a time, an edge was in service, used or owed under half of all that it has,
+// hadRoom reports whether, for some seconds around a time, an edge was in service, used under half of all that it has,
 // and had two seats free. A hedged offer may hold one for a moment. Edges of which except holds are left out, if it is given.
 func (w *world) hadRoom(at time.Duration, except func(*server, time.Duration) bool) bool {
 	const before, after = 4, 2
@@ -72,7 +72,7 @@ func (w *world) hadRoom(at time.Duration, except func(*server, time.Duration) bo
 	for i, edge := range w.edges {
 		if !w.failedIn(edge, span{around[0].at, around[len(around)-1].at}) && !slices.ContainsFunc(around, func(s second) bool {
 			e := s.edges[i]
-			return e.down || max(e.busy, e.bits+e.owedBits, e.packets) > 0.5 || w.layout.seats > 0 && e.seated+1 >= w.layout.seats
+			return e.down || max(e.busy, e.bits, e.packets) > 0.5 || w.layout.seats > 0 && e.seated+1 >= w.layout.seats
 		}) && (except == nil || !except(edge, at)) {
 			return !w.joinsMayFillPath(at)
 		}

@@ -79,12 +79,11 @@ func (l layout) declaredJoins() float64 {
 
 // wasUsedUp reports whether, around a time, an edge was out of service, had no seat, or used 90% of its core or 65% of its path.
 // An edge that is full by its own count may use no more than that, since it counts each small packet as 600 bytes.
-// What it owes to viewers who have failed over counts as used, since newcomers may not take that.
 func (w *world) wasUsedUp(edge *server, at time.Duration) bool {
 	around, i := span{at - evidenceAfter, at + evidenceAfter}, slices.Index(w.edges, edge)
 	return w.failedIn(edge, span{at - evidenceBefore, at}) || slices.ContainsFunc(w.seconds, func(s second) bool {
 		e := s.edges[i]
-		return around.holds(s.at) && (e.busy > 0.9 || max(e.bits, e.packets, e.statedBits+e.owedBits) > 0.65 || w.layout.seats > 0 && e.seated+1 >= w.layout.seats)
+		return around.holds(s.at) && (e.busy > 0.9 || max(e.bits, e.packets, e.statedBits) > 0.65 || w.layout.seats > 0 && e.seated+1 >= w.layout.seats)
 	})
 }
 

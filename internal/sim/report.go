@@ -25,7 +25,6 @@ type edgeSecond struct {
 	viewers, seated     int // who have a picture; who have a seat, or went a moment ago
 	busy, bits, packets float64
 	statedBits          float64
-	owedBits            float64 // of the stated path, to give those who have failed over their top layer back
 	dropped             int
 }
 
@@ -55,12 +54,8 @@ func (w *world) takeSecond() second {
 		}
 		if frames := v.framesIn(last); len(frames) > 0 {
 			s.frames += len(frames)
-			layer, e := frames[len(frames)-1].layer, &s.edges[slices.Index(w.edges, w.edge(v.edgeAt(s.at)))]
-			s.layers[layer]++
-			e.viewers++
-			if rates := w.layout.stream.bitrates[:]; len(v.migrations) > 0 || v.movedIn(since(v.frames[0].at)) {
-				e.owedBits += share(float64(slices.Max(rates)-rates[layer]), float64(w.layout.maxMbit)*1e6)
-			}
+			s.layers[frames[len(frames)-1].layer]++
+			s.edges[slices.Index(w.edges, w.edge(v.edgeAt(s.at)))].viewers++
 		}
 	}
 	return s

@@ -14,7 +14,7 @@ Found by: dark-until-next-check.md
 | A newcomer was seated twice at an edge that was cut from its viewers | Everyone could go back once, which was meant for movers whose edge had only stood still | Only a mover goes back. Others are told `unavailable` |
 | An edge that was healed seated twice what it carries, and shed half | Lapsed offers that connected late were held to `--seats` alone | They must also fit what the edge carries |
 | `full` for the processor, judged false | The judge was wrong. It reads whole seconds, and the crowd had left or the run had ended within one. The viewers seated at that moment needed more than half the core | In those two cases it counts those who played |
-| `queued` or `full` after a takeover on a stated path, judged false | The judge was wrong. An edge gives newcomers nothing of what its movers need to get their layers back, so it was full while it sent little. The judge saw only what was sent | It adds what those movers are owed. Its limits are as before |
+| `queued` or `full` after a takeover on a stated path, judged false | An edge gives newcomers nothing of what its movers need to get their layers back, so it was full while it sent little. The judge saw only what was sent | None. Counting what those movers are owed made the judge looser, and was undone |
 | A newcomer had no reason, though a door had told it `full` in time | Its silent edge had spoken again, without a picture. That called the search off, and the Go client dropped the refusal | The Go client reports such a refusal until its first frame. The player still drops one that comes after it has called its search off |
 
 **Open.** After the first four fixes, 8 of the first 2,500 seeds failed.
@@ -37,4 +37,4 @@ and `TestAnOfferThatEndsUnconnectedGivesBackItsShareOfThePath` and `TestOffersWi
 
 **Review.** A model reviewer who did not write the change found that the simulation's judge has become looser here. `hadRoom` and `wasUsedUp` now count as used the bits that viewers who have failed over would need for their top layer (`owedBits`).
 So a refusal at an edge whose path is mostly idle can pass as true, for as long as those viewers stay low, and whatever keeps them there. The manual now allows such a refusal too, which reads P4 more weakly than f187c207 did.
-The old checks pass all the usual seeds of `medley`, and also 48 and 438, for which the change was made. They fail 335 and 1398, which the new ones excuse. The reviewer does not accept the change, and advises removing `owedBits`.
+The old checks pass all the usual seeds of `medley`, and also 48 and 438, for which the change was made. They fail 335 and 1398, which the new ones excuse. The reviewer does not accept the change, and advises removing `owedBits`. It has been removed, with the line in the manual.
