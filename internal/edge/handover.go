@@ -27,6 +27,7 @@ const (
 type handOverPlan struct {
 	since    mono.Time      // zero unless a hand-over is planned
 	needs    backup.Outlook // with a worse one, the plan is dropped
+	forLack  bool           // its only reason is that the edge lacks a stream, so it ends with that lack
 	lowers   bool           // the viewer goes to its lowest layers first, since the backup has no room for more
 	seamless bool           // the hand-over is due, and the viewer has been getting what it was sent
 	missed   bool           // it is due, and the viewer has missed packets
@@ -38,6 +39,7 @@ func (v *viewer) planHandOver(now mono.Time, needs backup.Outlook) bool {
 	if m.plan.since == 0 && v.departure.leaveBy == 0 && v.shard != nil && m.cover.Outlook() >= needs {
 		m.plan = handOverPlan{since: now, needs: needs}
 	}
+	m.plan.forLack = false
 	return m.plan.since != 0
 }
 
@@ -47,8 +49,11 @@ func (v *viewer) handOverDue(now mono.Time, conn *transport.Conn) bool {
 	m.motive = backup.Motive{Failing: v.failsViewer(now), Leaving: v.edge.draining.Load()}
 	if !v.client.overlaps { // ours can open a new session, which has new places
 		m.motive.Unsure = m.motive.Failing && m.unreached && !v.edge.reach.doubted(now)
-		if m.motive.Lacking = m.lacking; m.lacking {
-			v.planHandOver(now, backup.AllLayers)
+		switch m.motive.Lacking = m.lacking; {
+		case m.lacking && m.plan.since == 0:
+			m.plan.forLack = v.planHandOver(now, backup.AllLayers)
+		case !m.lacking && m.plan.forLack:
+			m.plan = handOverPlan{}
 		}
 	}
 	due := (m.motive.Failing || v.planIsReady(now)) && (m.unreached || !v.awaitsStartCheck(now, conn))
@@ -140,6 +145,8 @@ func (v *viewer) lags(now mono.Time) []time.Duration {
 	for i := range v.streams {
 		if lags[i] = -1; v.edge.gets(now, v.streams[i].id) {
 			lags[i] = v.edge.lag(now, v.streams[i].id)
+		} else if m := &v.migration; m.plan.forLack && !m.motive.Failing && v.edge.lacks(now, v.streams[i].id, 0) {
+			lags[i] = 0 // the session moves for this stream, so its heir must have a fresh frame of it
 		}
 	}
 	return lags

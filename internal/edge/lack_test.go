@@ -132,3 +132,16 @@ func TestAStreamOfSoundAloneKeepsNoMuteViewerAtAnEdge(t *testing.T) {
 		}
 	})
 }
+
+func TestAHandOverForALackAsksTheHeirForThatStream(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		r := newRig(t, 1)
+		r.lacked.Store("cam")
+		v := &viewer{edge: r.Edge, streams: []stream{{id: media.StreamID{Broadcast: "cup", Stream: "cam"}}}}
+		v.migration.plan.forLack = true
+		if lags := v.lags(mono.Now()); lags[0] != 0 {
+			t.Errorf("the heir is asked to keep up with %v", lags)
+		}
+	})
+}

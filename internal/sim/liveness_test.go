@@ -32,6 +32,7 @@ func init() {
 	schedules["outlive-a-failed-heir"] = schedule{drainBesideAFailedBackup, 10}
 	schedules["unreached-edge"] = schedule{newcomersMeetAnUnreachedEdge, 8}
 	schedules["outlive-a-lacking-backup"] = schedule{backupLacksAStream, 8}
+	schedules["outlive-a-passing-lack"] = schedule{lackPasses, 8}
 	schedules["outlive-own-outages"] = schedule{loneViewerHasOutages, 10}
 }
 
@@ -297,4 +298,27 @@ func outliveAJoinAtANewEdge(w *world) {
 		v.stock, v.query = true, "?edge=edge-1"
 	}
 	w.expectLiveness(crowd)
+}
+
+// lackPasses cuts an edge from the origin of one of its sessions' streams, and their backups from either origin. Only the edge's link returns.
+func lackPasses(w *world) {
+	w.startAtFirstOrigin(2, 3)
+	w.publishAs(media.StreamID{Broadcast: broadcast, Stream: "cam"}, "?origin=origin-2")
+	time.Sleep(4 * time.Second)
+	crowd := w.arrive(8, time.Second)
+	for _, v := range crowd {
+		v.stock, v.twoLines, v.given, v.query = true, true, w.edges[:1], "?edge=edge-1&streams=game,cam"
+	}
+	time.Sleep(4 * time.Second)
+	lost := oneOf(w, w.origins[0], w.origins[1])
+	cuts := map[*simnet.Machine]*simnet.Machine{w.edges[0].machine: w.origins[1].machine}
+	for _, backup := range w.edges[1:] {
+		cuts[backup.machine] = lost.machine
+	}
+	w.network.Lost = func(from, to *simnet.Machine) bool { return cuts[from] == to || cuts[to] == from }
+	mend := w.fail(w.edges[0], "loses an origin", func() { delete(cuts, w.edges[0].machine) })
+	time.Sleep(between(w, 3*time.Second, 7*time.Second))
+	mend()
+	time.Sleep(15 * time.Second)
+	w.expect(crowd, 0, "has left its healthy edge", func(v *watcher) bool { return hasMigrated(v) || !v.watchesAt(now()) })
 }

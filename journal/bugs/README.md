@@ -138,6 +138,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
 - [A session goes to a backup that lacks one of its streams](backup-lacks-a-stream.md)
+- [An edge that has all streams again hands its viewers to a backup that lacks one](a-plan-outlives-its-lack.md)
 - [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
 - [A session loses its backups for good](backups-lost-for-good.md)
 - [A bad line and a restart let a holder back in](bad-line-at-a-start.md)
