@@ -18,6 +18,6 @@ Found by: a model tester (leads)
 
 **What is left.** Sides that have never met suspect no split. A connection without a priority is also not covered beside one with a positive priority that its origin has never heard of. Each origin then sees just what it would if its sender were alone and a machine had died. So one of the two kinds of lone sender would have to go without requests after a machine's death, which the failed try has shown to be the worse bug.
 
-An origin that restarts during a split has forgotten the standby, and so asks beside it too (last-4, from a model tester of the latest fixes). The failed try had covered that. It has no test of its own.
+An origin that restarts during a split has forgotten the standby, and so asks beside it too (last-4, from a model tester of the latest fixes). The failed try had covered that. `TestAnOriginThatRestartsInASplitDoesNotAskBesideTheStandby` is expected to fail.
 
 **Tests.** `TestAnEncoderThatStartsInASplitWithOneUnrankedConnectionIsAskedInTurn` and `TestAStandbyWithoutAPositivePriorityIsAskedAfterAMachineIsLost`. `TestAnUnrankedConnectionIsAskedInTurnWithAHigherOneBeyondASplit` is expected to fail.

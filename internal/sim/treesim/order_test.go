@@ -214,7 +214,7 @@ func TestAnUnrankedConnectionIsAskedInTurnWithAHigherOneBeyondASplit(t *testing.
 	})
 }
 
-func (w *world) askAcrossASplit(ranked signal.Rank) {
+func (w *world) askAcrossASplit(ranked signal.Rank) []*sender {
 	e := stockEncoder
 	e.deaf = false
 	ranks := [][]signal.Rank{{plain, ranked}, {ranked, plain}}[w.seed%2]
@@ -233,6 +233,7 @@ func (w *world) askAcrossASplit(ranked signal.Rank) {
 	before := both[0].requests
 	w.run(20 * time.Second)
 	w.require(both[0].requests > before+3, "it was asked %d times", both[0].requests-before)
+	return both
 }
 
 func TestARestartedOriginAsksWhetherASenderWasReplaced(t *testing.T) {
@@ -284,4 +285,23 @@ func (w *world) airBriefly(origin *host, stream media.StreamID) {
 	frame := &media.Frame{Codec: media.H264, Key: true, Layers: 1, Payloads: [][]byte{truth{w.now, 1, 0, 1}.payload(truthSize)}}
 	origin.do(func() { p.Deliver(w.now, origin.wallClock(), frame, w.now) })
 	w.after(300*time.Millisecond, func() { origin.do(func() { p.End(w.now) }) })
+}
+
+func TestAnOriginThatRestartsInASplitDoesNotAskBesideTheStandby(t *testing.T) {
+	if testkit.ExpectFailure(t, "got two keyframe requests within") {
+		return
+	}
+	eachSeed(t, 30, func(w *world) {
+		w.acquaint()
+		for _, s := range w.askAcrossASplit(backup) {
+			if s.rank == plain {
+				s.prefer.kill()
+				s.session, s.dialAt = nil, w.now.Add(6*time.Second)
+				w.run(time.Second)
+				s.prefer.start()
+			}
+		}
+		w.splitUntil = 0
+		w.run(60 * time.Second)
+	})
 }
