@@ -18,4 +18,4 @@ Found by: a model tester that checked clients' records against the promises
 
 **Review.** A model reviewer who did not write the change found `TestEveryEventIsDeliveredWhateverOriginsMiss` looser. It excuses 54 of 3,365 events, so its old form cannot pass with this fix.
 Of those, 35 repeat the receiver's state, 7 are ends before a takeover, and 12 are ends before another end. The last excuse is too wide. In seeds 190 and 244 of 500, the end of the session that the receiver has on air is dropped, and the end that it gets names another session.
-The stream's state is right, but the manual says that an end names the last sender. That is still open, and `TestAnEndIsNotDroppedForThatOfAnotherSession` is expected to fail on it.
+The stream's state is right, but the manual says that an end names the last sender. That is fixed: an end that names the last sender displaces a pending one that does not, and follows a delivered one. `TestAnEndIsNotDroppedForThatOfAnotherSession` shows it.

@@ -129,7 +129,7 @@ func (h *History) merge(other History) {
 
 // reconcile makes the pending events fit the others, since origins that were apart may have counted the same outage differently.
 // Afterwards the last event has the stream's state, a start follows each end, and no event repeats the one before it.
-// Only events that are both settled can break that.
+// Only events that are both settled can break that, and an end that corrects the sender in a settled one.
 func (h *History) reconcile() {
 	events := h.events()
 	if n := len(events); n > 0 && !events[n-1].sameState(h.Latest) { // the receiver has had Latest's ID with an earlier time
@@ -139,10 +139,11 @@ func (h *History) reconcile() {
 	}
 	var kept []Event
 	var before Event
+	var sender Airing // the last that the receiver has had on air
 	for i, event := range events {
 		if !h.isPast(event) {
-			repeats := before.ID != "" && before.sameState(event)
-			contradicted := i+1 < len(events) && h.isPast(events[i+1]) && !event.live() && events[i+1].Type != Started
+			repeats := before.ID != "" && before.sameState(event) && !event.corrects(before, sender)
+			contradicted := i+1 < len(events) && !event.live() && h.rulesOut(events[i+1], event, sender)
 			if repeats || contradicted {
 				continue
 			}
@@ -153,7 +154,19 @@ func (h *History) reconcile() {
 				h.Latest.Type = event.Type
 			}
 		}
-		before = event
+		if before = event; event.live() {
+			sender = event.Airing
+		}
 	}
 	h.Pending = kept
+}
+
+// rulesOut reports whether a pending end must give way to the event after it.
+func (h *History) rulesOut(next, end Event, sender Airing) bool {
+	return next.corrects(end, sender) || h.isPast(next) && next.Type != Started && !end.corrects(next, sender)
+}
+
+// corrects reports whether both events are ends, and only this one names the last sender.
+func (e Event) corrects(other Event, sender Airing) bool {
+	return !e.live() && !other.live() && e.Airing.is(sender) && !other.Airing.is(sender)
 }

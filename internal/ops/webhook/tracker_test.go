@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -51,9 +50,6 @@ func TestEveryEventIsDeliveredWhateverOriginsMiss(t *testing.T) {
 
 // See journal/bugs/webhooks-that-cannot-follow-each-other.md.
 func TestAnEndIsNotDroppedForThatOfAnotherSession(t *testing.T) {
-	if testkit.ExpectFailure(t, `seed \d+: \{ID:\w+ Type:stream.ended .* is not among`) {
-		return
-	}
 	deliverAtRandom(t, func(event Event, received []Event) bool {
 		next, _ := slices.BinarySearchFunc(received, event, byTime)
 		endsWhatIsOnAir := !event.live() && received[next-1].live() && received[next-1].Airing.is(event.Airing)
