@@ -24,6 +24,9 @@ func (v *viewer) change(ctx context.Context, apply func(now mono.Time)) error {
 	receipts := make(chan backup.Receipt, 1)
 	v.session.DoOrElse(func(now mono.Time) {
 		apply(now)
+		if dates := signal.ChangeDatesOf(ctx); dates != nil {
+			v.migration.changes.Store(dates)
+		}
 		receipts <- v.migration.cover.Record(v.receiver.conn, v)
 	}, func() { close(receipts) })
 	select {
@@ -37,6 +40,14 @@ func (v *viewer) change(ctx context.Context, apply func(now mono.Time)) error {
 	case <-ctx.Done():
 	}
 	return errUnconfirmed
+}
+
+// ChangeDates returns those of a session, which may have been changed at another edge. It returns nil if there are none.
+func (e *Edge) ChangeDates(session string) *signal.ChangeDates {
+	if v := e.roster.find(session); v != nil {
+		return v.migration.changes.Load()
+	}
+	return nil
 }
 
 // Renew tells a session's backups of its new token. A session that is ending, because that token does not cover it, does not migrate.

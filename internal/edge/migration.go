@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -32,6 +33,7 @@ const (
 // migration is a viewer's state for moving to a backup edge.
 type migration struct {
 	cover          backup.Cover
+	changes        atomic.Pointer[signal.ChangeDates]
 	viewing        *backup.Viewing // from the viewer's admission until its backups are introduced
 	renewed        *signal.Holder  // nil until its token is renewed
 	renewal        uint32          // the serial number of that renewal
@@ -101,6 +103,7 @@ func (v *viewer) State(withSecrets bool) backup.State {
 	conn := v.receiver.conn
 	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Capacity: v.link.Capacity(), Choice: v.choice, Renewed: v.migration.renewed, Renewal: v.migration.renewal}
 	state.Planned, state.History, state.Overlap = v.migration.plan.since != 0, v.visit.history(), v.describeOverlap()
+	state.Changes = v.migration.changes.Load().Ages(mono.Now())
 	if !v.sendsBlind() {
 		state.Unmeasured = v.link.Unmeasured(mono.Now())
 	}

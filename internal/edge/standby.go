@@ -170,6 +170,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 		v.migration.capacity, v.migration.unmeasured, v.migration.continuing = m.Capacity, m.Unmeasured, true
 	}
 	v.migration.renewal = m.Renewal
+	v.migration.changes.Store(m.Changes.Dates(m.StatedAt))
 	v.migration.renewed, v.migration.awaitsKeys = m.Renewed, true
 	v.playout.Inherit()
 	v.askForDelay(v.playout.Delay())

@@ -56,9 +56,6 @@ func TestAChangeIsNotTakenForOvertakenBecauseAReplyIsSlow(t *testing.T) {
 
 func TestARenewalThatWasHeldUpIsNotTakenAfterAMigration(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, "got 204 , want 404 no-session") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		c, paths := newCluster(t), valves{}
 		revoked, withFile := c.revokedFile()
@@ -92,9 +89,6 @@ func (c *cluster) watchAsStock(door *Node, query string) string {
 
 func TestAChangeAtAFarDoorFollowsOneAtANearDoor(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, "got 503 .*unavailable") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		c, paths := newCluster(t), valves{}
 		origin, edge := c.add("origin", "origin", paths.to(c, "edge")), c.add("edge", "edge")

@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/intake"
@@ -17,12 +16,9 @@ import (
 // Doors may bring a client's changes to its session in any order, and long after it has given one up. So each
 // is dated by when it reached its door, and none may undo one with a later date.
 
-// changeLife is how long after it reached its door a change may be made, and so how long one is remembered.
-// It outlasts the search for a session that is moving.
-const changeLife = 4 * time.Second
-
 // datings is how often a change is dated before it counts as overtaken. One slow reading of the node's clock makes it seem older than it is.
-const datings = 5
+// After soundings of them, the quickest is taken for the usual round trip to the node.
+const datings, soundings = 5, 2
 
 var (
 	errWaitedTooLong = signal.Refuse(signal.Busy, "the request has waited too long at this front door")
@@ -38,28 +34,25 @@ func callToChange[Request change, Reply any](d *Door, r *http.Request, method rp
 	if request.numbered() {
 		return callHolder(d, r, method, request)
 	}
-	r = r.WithContext(rpc.Dated(r.Context(), mono.Now().Add(-intake.Waited(r))))
-	for range datings {
-		if reply, err = callHolder(d, r, method, request); !signal.IsRefusal(err) || signal.AsRefusal(err).Detail != errOvertaken.Detail {
+	reached, quickest := mono.Now().Add(-intake.Waited(r)), signal.ChangeLife
+	for i := range datings {
+		date, began := reached, mono.Now()
+		if i >= soundings { // every reading is early by the way back from the node, which is at most a round trip
+			date = date.Add(quickest)
+		}
+		reply, err = callHolder(d, r.WithContext(rpc.Dated(r.Context(), date)), method, request)
+		if !signal.IsRefusal(err) || signal.AsRefusal(err).Detail != errOvertaken.Detail {
 			break
 		}
+		quickest = min(quickest, mono.Now().Sub(began)/2) // a dated call takes two
 	}
 	return reply, err
 }
 
-// aspect is a part of a session that is changed apart from the others.
-type aspect int
-
-const (
-	itsToken aspect = iota
-	itsLayers
-	itsMuting
-	itsCredentials
-	aspects
-)
-
 // changeOrder keeps the order of the changes to a node's sessions.
 type changeOrder struct {
+	edge Edge // nil if the node is not one
+
 	mu       sync.Mutex
 	sessions map[string]*lastChanges
 	pruneAt  int
@@ -69,27 +62,30 @@ type lastChanges struct {
 	askedAt mono.Time // guarded by the changeOrder
 
 	mu    sync.Mutex // held during a change
-	dates [aspects]mono.Time
+	dates signal.ChangeDates
 }
 
 // make runs a change, unless it comes too late. The function reports whether it has altered anything.
-func (o *changeOrder) make(c change, date mono.Time, apply func() (bool, error)) error {
-	last, touched := o.of(c.session()), c.touches()
+func (o *changeOrder) make(ctx context.Context, c change, date mono.Time, apply func(context.Context) (bool, error)) error {
+	last := o.of(c.session())
 	last.mu.Lock()
 	defer last.mu.Unlock()
-	if mono.Now().Sub(date) > changeLife {
+	if mono.Now().Sub(date) > signal.ChangeLife {
 		return errLateChange
 	}
-	for _, a := range touched {
-		if date < last.dates[a] && !c.numbered() {
+	if o.edge != nil {
+		last.dates.Merge(o.edge.ChangeDates(c.session()))
+	}
+	next := last.dates
+	for _, a := range c.touches() {
+		if date < next[a] && !c.numbered() {
 			return errOvertaken
 		}
+		next[a] = max(date, next[a])
 	}
-	changed, err := apply()
+	changed, err := apply(signal.WithChangeDates(ctx, next))
 	if changed {
-		for _, a := range touched {
-			last.dates[a] = max(date, last.dates[a])
-		}
+		last.dates = next
 	}
 	return err
 }
@@ -99,7 +95,7 @@ func (o *changeOrder) of(session string) *lastChanges {
 	defer o.mu.Unlock()
 	now := mono.Now()
 	if len(o.sessions) >= o.pruneAt {
-		maps.DeleteFunc(o.sessions, func(_ string, last *lastChanges) bool { return now.Sub(last.askedAt) > changeLife })
+		maps.DeleteFunc(o.sessions, func(_ string, last *lastChanges) bool { return now.Sub(last.askedAt) > signal.ChangeLife })
 		o.pruneAt = 2*len(o.sessions) + 1
 	}
 	if o.sessions[session] == nil {
@@ -111,22 +107,22 @@ func (o *changeOrder) of(session string) *lastChanges {
 
 // serveChanges makes the endpoint answer the calls that change a session.
 func (d SessionService) serveChanges(calls *rpc.Endpoint) {
-	order := &changeOrder{sessions: map[string]*lastChanges{}}
-	renewCall.Handle(calls, inOrder(d.Edge, order, d.renew, func(renewReply) bool { return true }))
-	layersCall.Handle(calls, inOrder(d.Edge, order, d.setLayers, func(struct{}) bool { return true }))
-	iceCall.Handle(calls, inOrder(d.Edge, order, d.patchICE, func(reply iceReply) bool { return reply.Fragment != "" })) // candidates have no order
+	order := &changeOrder{edge: d.Edge, sessions: map[string]*lastChanges{}}
+	renewCall.Handle(calls, inOrder(order, d.renew, func(renewReply) bool { return true }))
+	layersCall.Handle(calls, inOrder(order, d.setLayers, func(struct{}) bool { return true }))
+	iceCall.Handle(calls, inOrder(order, d.patchICE, func(reply iceReply) bool { return reply.Fragment != "" })) // candidates have no order
 }
 
 // change is a call that changes a session.
 type change interface {
 	session() string
-	touches() []aspect
+	touches() []signal.Aspect
 	numbered() bool // the client's serial or entity tag orders it, so that it needs no date
 }
 
-func inOrder[Request change, Reply any](edge Edge, order *changeOrder, handle func(context.Context, Request) (Reply, error), changed func(Reply) bool) rpc.Handler[Request, Reply] {
-	return afterMigration(edge, Request.session, func(ctx context.Context, request Request) (reply Reply, err error) {
-		err = order.make(request, rpc.DateOf(ctx), func() (bool, error) {
+func inOrder[Request change, Reply any](order *changeOrder, handle func(context.Context, Request) (Reply, error), changed func(Reply) bool) rpc.Handler[Request, Reply] {
+	return afterMigration(order.edge, Request.session, func(ctx context.Context, request Request) (reply Reply, err error) {
+		err = order.make(ctx, request, rpc.DateOf(ctx), func(ctx context.Context) (bool, error) {
 			reply, err = handle(ctx, request)
 			return err == nil && changed(reply), err
 		})
@@ -142,15 +138,15 @@ func (r renewRequest) numbered() bool  { return r.Serial != 0 }
 func (r layersRequest) numbered() bool { return r.Choice.Serial != 0 }
 func (r iceRequest) numbered() bool    { return r.IfMatch != "" && !strings.Contains(r.IfMatch, "*") }
 
-func (r renewRequest) touches() []aspect { return []aspect{itsToken} }
-func (r iceRequest) touches() []aspect   { return []aspect{itsCredentials} }
+func (r renewRequest) touches() []signal.Aspect { return []signal.Aspect{signal.ItsToken} }
+func (r iceRequest) touches() []signal.Aspect   { return []signal.Aspect{signal.ItsCredentials} }
 
-func (r layersRequest) touches() (touched []aspect) {
+func (r layersRequest) touches() (touched []signal.Aspect) {
 	if len(r.Choice.Layer) > 0 {
-		touched = append(touched, itsLayers)
+		touched = append(touched, signal.ItsLayers)
 	}
 	if len(r.Choice.Mute) > 0 {
-		touched = append(touched, itsMuting)
+		touched = append(touched, signal.ItsMuting)
 	}
 	return touched
 }

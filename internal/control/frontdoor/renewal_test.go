@@ -1,6 +1,7 @@
 package frontdoor
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -18,7 +19,7 @@ func TestRenewalsWithoutNumbersCountInTheOrderInWhichTheyReachedTheirDoors(t *te
 	testkit.Must(0, holders.add("session", holding{needs: scope, holder: signal.Holder{Name: "ann"}}))
 	order, now := &changeOrder{sessions: map[string]*lastChanges{}}, mono.Now()
 	renew := func(holder string, came mono.Time) error {
-		return order.make(renewRequest{Session: "session"}, now+came, func() (bool, error) {
+		return order.make(t.Context(), renewRequest{Session: "session"}, now+came, func(context.Context) (bool, error) {
 			return true, holders.renew("session", testkit.Must(token.SignFor(ring, holder, scope, time.Now().Add(time.Hour))), 0)
 		})
 	}

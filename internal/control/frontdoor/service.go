@@ -60,6 +60,7 @@ type Edge interface {
 	Renew(ctx context.Context, session string, holder signal.Holder, serial uint32, ending bool) error
 	EndSession(ctx context.Context, session string) error
 
+	ChangeDates(session string) *signal.ChangeDates
 	AwaitMigration(ctx context.Context, session string) error
 	ConfirmOwner(ctx context.Context, session string) (isViewer bool, err error)
 	RelistBackups(ctx context.Context, session, fragment string) (string, error)

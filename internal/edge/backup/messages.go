@@ -205,6 +205,7 @@ type State struct {
 	Renewal    uint32  `codec:",omitempty"` // the serial number of the latest renewal of its token
 	Unmeasured float64 // as bwe.Link.Unmeasured
 	Overlap    Overlap
+	Changes    signal.ChangeAges `codec:",omitempty"`
 }
 
 // Overlap ties together two sessions of which one replaces the other.
