@@ -46,8 +46,12 @@ func (n *Node) openRevocations() error {
 	if err != nil {
 		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the voters' revocations", err)
 	}
+	roll, err := revocation.OpenRoll(n.plan.statePath("members.json"))
+	if err != nil {
+		n.log.Warn("the list of members is begun again, so revoke may not name a node that is cut off", "error", err)
+	}
 	n.revocations = revocation.New(revocation.Config{
-		Peers: n.peers(), Store: store, Voters: n.fleet.Voters, Joined: n.fleet.Joined, Changed: n.endRevokedSessions,
+		Peers: n.peers(), Store: store, Roll: roll, Voters: n.fleet.Voters, Joined: n.fleet.Joined, Changed: n.endRevokedSessions,
 		File: n.plan.revocations, Rumour: n.fleet.Revocations(),
 	})
 	return nil
@@ -55,6 +59,7 @@ func (n *Node) openRevocations() error {
 
 func (n *Node) followRevocations() error {
 	n.runUntilClosed(n.revocations.Run)
+	n.runUntilClosed(n.revocations.KeepRoll)
 	return nil
 }
 
@@ -91,6 +96,8 @@ func (n *Node) revocationWarnings() (warnings []string) {
 	}
 	if err := n.revocations.Problem(); err != nil {
 		warnings = append(warnings, "it cannot write its revocations to disk: "+err.Error())
+	} else if err := n.revocations.RollProblem(); err != nil {
+		warnings = append(warnings, "it cannot write the list of members to disk: "+err.Error())
 	}
 	return warnings
 }

@@ -24,7 +24,7 @@ func init() {
 	schedules["revocations-only-voter-restored"] = schedule{theOnlyVoterIsRestored, 6}
 	schedules["revocations-stateless-edge"] = schedule{anEdgeWithoutADiskStartsWhileTheVotersAreDown, 4}
 	schedules["revocations-turned-on"] = schedule{stateDirectoriesAreAddedToARunningFleet, 4}
-	schedules["revocations-forgotten-node"] = schedule{allWhoKnewACutOffNodeRestart, 0}
+	schedules["revocations-forgotten-node"] = schedule{allWhoKnewACutOffNodeRestart, 4}
 	schedules["revocations-drained-node"] = schedule{aNodeThatWasDrainedAndStoppedIsNotNamed, 1}
 	schedules["revocations-long-list"] = schedule{aLongListIsNotSentAgain, 1}
 }
@@ -273,7 +273,6 @@ func stateDirectoriesAreAddedToARunningFleet(w *world) {
 	w.expectRevoked(map[string]bool{"ann": true}, false)
 }
 
-// allWhoKnewACutOffNodeRestart shows a known issue.
 func allWhoKnewACutOffNodeRestart(w *world) {
 	w.startKeepingRevocations(func(*node.Config) {})
 	far, rest := w.edges[0], append(slices.Clone(w.origins), w.edges[1])

@@ -46,7 +46,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [A crowd that waits for one broadcast keeps another's newcomers out](waiters-use-up-the-join-credits.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
-- [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 
@@ -109,8 +108,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
-- [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
+- [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
 
 ## Fixed
 
@@ -550,3 +549,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An earlier narrower token's timer ends a session early](old-timer-ends-a-narrowed-session.md)
 - [A rush at an empty edge sets its pace to zero, and a shard spins](a-pace-of-zero-spins-a-shard.md)
 - [A page's request fails a browser test that is over](route-fails-a-finished-browser-test.md)
+- [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)

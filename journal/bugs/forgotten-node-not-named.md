@@ -2,7 +2,7 @@
 
 Ids: what remains of state-4 and state-5 of f187c207
 
-State: open
+State: partly fixed
 
 Found by: a test, written with the fix of [absent members](absent-members-unknown.md)
 
@@ -11,6 +11,10 @@ The reverse also holds: a node without `--state-dir` that has met no other since
 
 **Cause.** Members are remembered only in memory, and for an hour. A node without a disk or a peer cannot tell a fleet with revocations from one without.
 
-**What to try.** No fix has been tried. The voters could keep the members on disk until each has been drained. Every node that dies for good would then be named for ever, so that needs a way for the operator to strike one off.
+**Fix.** Each voter keeps a `Roll` of the members on disk, and names those that gossip has forgotten in its reply to a change. A drain strikes a node off. Putting the roll into gossip's `Missed` was rejected: after a restart with fewer nodes, ends of streams and look-ups would have waited for the missing ones.
 
-**Test.** `TestKnownIssues/a-forgotten-node-is-not-named` in `sim`, which is expected to fail. The node without a disk has none.
+**Cost.** `revoke` names a node that died without a drain for a week, where it was an hour.
+
+**What remains.** A node that is cut off for over a week, or in the second after it joined, is still forgotten. A node without a disk or a peer still accepts every token. It could refuse all, but then no node of a fleet without revocations could start during a split.
+
+**Tests.** The schedule `revocations-forgotten-node`, which was an expected failure, and `TestTheRollKeepsALostNodeForAWeekAndNoDrainedOne`.

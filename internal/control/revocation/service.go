@@ -51,6 +51,7 @@ type page struct {
 type Config struct {
 	peers.Peers
 	Store   *Store
+	Roll    *Roll
 	Voters  func() fleet.Voters
 	Joined  func() bool        // as fleet.Fleet.Joined
 	Changed func()             // ends the sessions of those who are now revoked

@@ -32,7 +32,7 @@ func (s *Service) obey(_ context.Context, entries []Entry) (reply obeyed, _ erro
 	}
 	if s.config.Voters().Self() >= 0 {
 		s.forgetListedNewcomers()
-		reply.Others = append(s.newcomers.names(), s.config.Running("")...)
+		reply.Others = slices.Concat(s.newcomers.names(), s.config.Running(""), s.config.Roll.lost(s.config.Members()))
 	}
 	return reply, nil
 }
