@@ -9,6 +9,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -29,8 +30,12 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 		replaced = e.roster.find(request.Replaces)
 	}
 	played := request.Moved || replaced != nil && replaced.seating.played.Load()
+	price := overload.Rate(e.Needs(request))
 	checkRoom := func() error {
-		if err := e.roomFor(played, replaced); kind == reserving || !errors.Is(err, errReserved) {
+		if replaced != nil && replaced.seating.seated.Load() { // it needs no seat of its own
+			return e.outOfService(false)
+		}
+		if err := e.roomFor(played, price); kind == reserving || !errors.Is(err, errReserved) {
 			return err
 		}
 		return nil
@@ -89,7 +94,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	if open := func() error { return v.open(offered.Remote) }; kind == provisional {
 		err = e.roster.enter(v, open)
 	} else if err = e.roster.seat(v, e.limit(played)-int(e.reservations.claims.Load()), open); errors.Is(err, errFull) {
-		err = cmp.Or[error](e.roomFor(played, nil), errReserved) // another offer has just taken the last seat
+		err = cmp.Or[error](e.roomFor(played, price), errReserved) // another offer has just taken the last seat
 	}
 	if err != nil {
 		return signal.Grant{}, err
@@ -119,14 +124,11 @@ var shortages = map[signal.Limit]*signal.Refusal{
 // limit returns the number of seats within which a viewer must find one.
 func (e *Edge) limit(played bool) int { return signal.Load{Seats: e.seats}.Limit(played) }
 
-// roomFor returns why a viewer can have no seat. It needs none if it replaces a session that holds one.
+// roomFor returns why a viewer of some price can have no seat.
 // The client hears `full` only if connected viewers alone leave no room.
-func (e *Edge) roomFor(played bool, replaced *viewer) error {
-	if replaced != nil && replaced.seating.seated.Load() {
-		return e.outOfService(false)
-	}
+func (e *Edge) roomFor(played bool, price overload.Rate) error {
 	claims := int(e.reservations.claims.Load())
-	err := cmp.Or(e.outOfService(played), e.fullWith(e.roster.len()+claims, played))
+	err := cmp.Or(e.outOfService(played), e.fullWith(e.roster.seated(), claims, played, price))
 	if err == nil || signal.AsRefusal(err).Reason != signal.Full {
 		return err
 	}
@@ -134,7 +136,7 @@ func (e *Edge) roomFor(played bool, replaced *viewer) error {
 	if errors.Is(err, shortages[signal.Estimate]) && !stalled {
 		return err
 	}
-	if full := e.fullWith(e.roster.connectedSeats()+claims, played); full != nil {
+	if full := e.fullWith(e.roster.playing(), claims, played, price); full != nil {
 		return full
 	}
 	if stalled || errors.Is(err, errFull) && !played {
@@ -146,28 +148,29 @@ func (e *Edge) roomFor(played bool, replaced *viewer) error {
 	return &refusal
 }
 
-// fullWith returns the limit that so many viewers would have reached, if any.
-func (e *Edge) fullWith(viewers int, moved bool) error {
-	if err := e.shortWith(viewers, moved); err != nil || viewers < e.limit(moved) {
+// fullWith returns the limit, if any, that keeps a viewer from joining an audience and so many others who have claims to seats.
+func (e *Edge) fullWith(seated overload.Audience, claims int, moved bool, price overload.Rate) error {
+	if err := e.shortWith(seated, claims, moved, price); err != nil || seated.Viewers+claims < e.limit(moved) {
 		return err
 	}
 	return errFull
 }
 
 // shortWith is fullWith for the limits other than seats.
-func (e *Edge) shortWith(viewers int, moved bool) error {
-	if room := e.control.roomFor(moved, viewers); viewers >= room.Viewers {
+func (e *Edge) shortWith(seated overload.Audience, claims int, moved bool, price overload.Rate) error {
+	viewers := seated.Viewers + claims
+	if room := e.control.roomFor(moved, seated, price); viewers >= room.Viewers {
 		return shortages[room.Limit]
 	}
-	if !moved && viewers < e.seats && e.inReserve(viewers) {
+	if !moved && viewers < e.seats && viewers >= e.unreservedSeats(seated, price) {
 		return errKeptForFailover
 	}
 	return nil
 }
 
-// closedTo returns why the edge takes no viewer now, whatever its seats.
-func (e *Edge) closedTo(moved bool) error {
-	return cmp.Or(e.outOfService(moved), e.shortWith(e.roster.len(), moved))
+// closedTo returns why the edge takes no viewer of some price now, whatever its seats.
+func (e *Edge) closedTo(moved bool, price overload.Rate) error {
+	return cmp.Or(e.outOfService(moved), e.shortWith(e.roster.seated(), 0, moved, price))
 }
 
 // outOfService returns why the edge takes no viewer now, whatever its room.

@@ -126,7 +126,7 @@ func (v *viewer) serveInterim(now mono.Time, conn *transport.Conn) {
 	case over && (!v.client.overlaps || now.Sub(v.demand.came) >= renewWithin):
 		v.planHandOver(now, backup.LowestLayers)
 	case v.client.overlaps && (interim || m.cover.Worn()) && renewalDue(now.Sub(v.demand.came), interim):
-		if v.edge.control.elsewhere.Load() > 0 || v.edge.roomFor(true, nil) == nil {
+		if v.edge.control.elsewhere.Load() > 0 || v.edge.roomFor(true, v.demand.price()) == nil {
 			v.departSoon(now)
 		}
 	}

@@ -43,11 +43,11 @@ func (c *controlLoop) init(shards int) {
 func (c *controlLoop) decided() *overload.Decision { return c.decision.Load() }
 
 // roomFor returns the room for the next viewer. Moved viewers take no processor time from newcomers until the controller has seen them.
-func (c *controlLoop) roomFor(moved bool, viewers int) overload.Room {
+func (c *controlLoop) roomFor(moved bool, seated overload.Audience, price overload.Rate) overload.Room {
 	decided := c.decided()
-	room := decided.RoomFor(moved, viewers)
+	room := decided.RoomFor(moved, seated, price)
 	if room.Limit == signal.Processor {
-		room.Viewers += min(int(c.unsampledMovers.Load()), max(decided.Movers.Viewers-room.Viewers, 0))
+		room.Viewers += min(int(c.unsampledMovers.Load()), max(decided.Movers.For(seated, price).Viewers-room.Viewers, 0))
 	}
 	return room
 }
@@ -78,6 +78,7 @@ func (e *Edge) runControl() {
 		e.sampleViewers(now)
 		e.carryOut(c.controller.Step(now, &c.sample))
 		c.unsampledMovers.Add(-movers)
+		e.backedUp.reprice(e.priceOf)
 		e.register.ObserveIfDue(now)
 	}
 }
@@ -125,6 +126,7 @@ func (e *Edge) sampleViewers(now mono.Time) {
 			v.demand.displaced.Store(true)
 		} else if seated {
 			v.demand.displaced.Store(false)
+			e.roster.charge(v)
 			seat := v.demand.sample()
 			seat.Timed, seat.Troubled = v.receiver.timed.Load(), mono.Time(v.receiver.troubledAt.Load())
 			c.viewers, s.Viewers = append(c.viewers, v), append(s.Viewers, seat)
@@ -145,14 +147,14 @@ func (e *Edge) carryOut(d overload.Decision) {
 		e.endpoint.Pause(d.Pause)
 	}
 	e.joins.Credits.SetRate(c.sampledAt, d.Joins, d.Measured)
-	handOver, shed := d.HandOver, chooseShed(c.sampledAt, c.viewers, d.Shed)
+	handOver := d.HandOver
 	for i, v := range slices.Backward(c.viewers) {
 		v.demand.steps.Store(int32(c.sample.Viewers[i].Steps))
 		v.demand.surplus.Store(c.sample.Viewers[i].Surplus)
 		switch {
-		case shed[v] && !c.sample.Viewers[i].Playing: // nothing can tell it of an end until it has connected
+		case c.sample.Viewers[i].Shed && !c.sample.Viewers[i].Playing: // nothing can tell it of an end until it has connected
 			e.roster.release(v)
-		case shed[v]: // it asks again at once, and finds another edge or the reason
+		case c.sample.Viewers[i].Shed: // it asks again at once, and finds another edge or the reason
 			v.visit.endsAs(audience.Shed)
 			v.session.Close()
 		case i >= len(c.viewers)-min(d.Evacuate, int(overload.Interval/drainGap)): // at the pace of a drain
@@ -164,24 +166,6 @@ func (e *Edge) carryOut(d overload.Decision) {
 	if c.shed.Add(int64(d.Shed)); d.Shed > 0 {
 		e.log.Warn("not even the lowest layers fit; the newest viewers are sent away", "limit", d.Movers.Limit, "viewers", len(c.viewers), "sent_away", d.Shed)
 	}
-}
-
-// chooseShed returns so many viewers to send away, given all from the oldest to the newest. It takes the newest.
-// But of those who came in the same rush, a stock client that has migrated goes last, since it may never ask again.
-func chooseShed(now mono.Time, viewers []*viewer, count int) map[*viewer]bool {
-	const rushLength = 10 * time.Second
-	if count == 0 {
-		return nil
-	}
-	shed := make(map[*viewer]bool, count)
-	for _, anyone := range []bool{false, true} {
-		for _, v := range slices.Backward(viewers) {
-			if len(shed) < count && (anyone || !v.demand.stays && now.Sub(v.demand.since) < rushLength) {
-				shed[v] = true
-			}
-		}
-	}
-	return shed
 }
 
 // collect passes a shard's feedback on, whenever it has a slot of that.

@@ -93,6 +93,9 @@ func (d *demand) inherit(old *viewer) {
 	d.steps.Store(old.demand.steps.Load())
 }
 
+// price returns the rate of the viewer's lowest layers.
+func (d *demand) price() overload.Rate { return d.mean.taken[overload.Bottom].load() }
+
 // lowered returns how many layers the viewer must go without.
 func (d *demand) lowered() int { return int(d.steps.Load()) }
 
@@ -163,7 +166,7 @@ func (c tariff) payload(payload, packets float64) overload.Rate {
 
 // sample returns the demand as the controller sees it.
 func (d *demand) sample() overload.Viewer {
-	v := overload.Viewer{Since: d.since, Moved: d.moved, Playing: d.connected.Load(), Migrating: d.migrating.Load(), Sending: d.sending.load(), Steps: d.lowered()}
+	v := overload.Viewer{Since: d.since, Moved: d.moved, Stays: d.stays, Playing: d.connected.Load(), Migrating: d.migrating.Load(), Sending: d.sending.load(), Steps: d.lowered()}
 	for steps := range v.Demand {
 		v.Demand[steps] = d.mean.taken[steps].load()
 		v.Rise[steps] = d.peak.taken[steps].load().Plus(v.Demand[steps].Times(-1))

@@ -164,17 +164,17 @@ func (e *Edge) Load() signal.Load {
 	if load.Short = decided.Lowered > 0; load.Short || decided.PathBusy >= 0.5 || 4*load.Viewers >= 3*decided.Newcomers.Viewers {
 		load.Seats = min(load.Seats, max(decided.Newcomers.Viewers, load.Viewers))
 	}
-	if e.places(e.roomFor(false, nil)) > 0 {
+	if e.places(e.roomFor(false, average)) > 0 {
 		load.Short, load.Queued = true, true
 		load.Viewers = min(load.Viewers, load.Seats-1)
-	} else if err := e.closedTo(false); err != nil {
+	} else if err := e.closedTo(false, average); err != nil {
 		// A rush of movers closes every edge to newcomers. If that read as closed, doors would poll the fleet for each mover.
 		load = load.Filled(false)
 		if load.Viewers < e.seats {
 			load.Shortage = signal.AsRefusal(err).Limit
 		}
 	}
-	switch err := e.closedTo(true); {
+	switch err := e.closedTo(true, average); {
 	case err == nil:
 	case signal.AsRefusal(err).Reason == signal.Full:
 		// A door asks no closed edge for its reason, so a mover would be told that of the edge it left.

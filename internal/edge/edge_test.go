@@ -166,8 +166,8 @@ func TestAStarvingEdgeSendsOnlyMediaAndTakesNoMover(t *testing.T) {
 		if time.Sleep(time.Second); g.seen().reports != before {
 			t.Error("its heartbeats kept the viewer from moving")
 		}
-		if refusal := signal.AsRefusal(r.closedTo(true)); refusal == nil || refusal.Reason != signal.Unfed || r.closedTo(false) != nil {
-			t.Errorf("a mover is told %v, and a newcomer %v", refusal, r.closedTo(false))
+		if refusal := signal.AsRefusal(r.closedTo(true, average)); refusal == nil || refusal.Reason != signal.Unfed || r.closedTo(false, average) != nil {
+			t.Errorf("a mover is told %v, and a newcomer %v", refusal, r.closedTo(false, average))
 		}
 	})
 }

@@ -59,7 +59,7 @@ func (v *viewer) givenUp(now mono.Time, ignored time.Duration) bool {
 
 // hasRoomToSpare reports whether the edge has lowered no layer, and could carry a newcomer.
 func (e *Edge) hasRoomToSpare() bool {
-	return e.control.decided().Lowered == 0 && e.shortWith(e.roster.len(), false) == nil
+	return e.control.decided().Lowered == 0 && e.shortWith(e.roster.seated(), 0, false, average) == nil
 }
 
 // noteFeedback counts a transport-cc report.

@@ -86,6 +86,7 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	for _, id := range v.entry.streams {
 		d.Broadcast, d.Streams = id.Broadcast, append(d.Streams, id.Stream)
 	}
+	d.NoVideo, d.NoAudio = max(len(d.Streams)-len(viewing.Offer.Video), 0), max(len(d.Streams)-len(viewing.Offer.Audio), 0)
 	v.migration.viewing, viewing.Offer.Remote = nil, transport.Remote{}
 	if d.Stagger = grant.Stagger; !v.client.overlaps {
 		d.Stagger = time.Hour

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"spillway.example/spillway/internal/control/affinity"
+	"spillway.example/spillway/internal/edge/overload"
 )
 
 // In a fleet with many streams, audiences are packed onto groups of home edges that back each other up. The last edge of a group
@@ -18,12 +19,12 @@ func (e *Edge) migrationLimit() int {
 	return e.limit(true)
 }
 
-// roomForMigration returns why the edge can take no session over.
-func (e *Edge) roomForMigration() error {
+// roomForMigration returns why the edge can take no session of some price over.
+func (e *Edge) roomForMigration(price overload.Rate) error {
 	if e.packed() && e.roster.len() < e.migrationLimit() {
-		return e.closedTo(true)
+		return e.closedTo(true, price)
 	}
-	return e.roomFor(true, nil)
+	return e.roomFor(true, price)
 }
 
 // grownShare is how much of an edge one growing audience can take before front doors spread it over more edges.

@@ -2,9 +2,9 @@ package edge
 
 import (
 	"math"
-	"sort"
 
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/overload"
 )
 
 var errKeptForFailover = signal.RefuseFull(signal.Reserve, "the room that is left is kept for the viewers of edges that may fail")
@@ -13,17 +13,21 @@ var errKeptForFailover = signal.RefuseFull(signal.Reserve, "the room that is lef
 func (e *Edge) SetReserve(share float64) { e.reserve.Store(math.Float64bits(share)) }
 
 // Room returns the number of viewers at which newcomers are refused, under the tightest limit that the edge knows of.
-func (e *Edge) Room() int { return sort.Search(e.Load().Seats, e.inReserve) }
+func (e *Edge) Room() int { return min(e.Load().Seats, e.unreservedSeats(e.roster.seated(), average)) }
 
-// inReserve reports whether a newcomer who came after so many viewers would take room that is kept.
-func (e *Edge) inReserve(viewers int) bool {
-	const (
-		rounding = 1e-9
-		// Only so much of what the path and the processor carry is counted on, since the moves themselves take some.
-		dependable = 0.9
-	)
-	room := min(float64(e.limit(true)), dependable*float64(e.control.decided().Movers.Viewers))
-	return e.reserved() > 0 && float64(viewers+1) > (1-e.reserved())*room+rounding
+// unreservedSeats returns the number of viewers at which newcomers of some price would take room that is kept.
+func (e *Edge) unreservedSeats(seated overload.Audience, price overload.Rate) int {
+	if e.reserved() == 0 {
+		return math.MaxInt32
+	}
+	seats := overload.Room{Viewers: e.limit(true)}.Part(1 - e.reserved())
+	return min(seats.Viewers, e.unreservedRoom().For(seated, price).Viewers)
+}
+
+// unreservedRoom returns what newcomers may take of the path and the processor, at an edge that keeps a reserve.
+func (e *Edge) unreservedRoom() overload.Room {
+	const dependable = 0.9 // only so much is counted on, since the moves themselves take some
+	return e.control.decided().Movers.Part(dependable * (1 - e.reserved()))
 }
 
 func (e *Edge) reserved() float64 { return math.Float64frombits(e.reserve.Load()) }

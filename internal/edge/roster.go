@@ -15,6 +15,8 @@ type roster struct {
 	taken     atomic.Int64 // seats
 	connected atomic.Int64 // those of them that a connected viewer holds
 
+	takenPrices, connectedPrices tally // of the sessions that hold those
+
 	mu        sync.Mutex
 	viewers   []*viewer // with those who have left since the last sweep
 	bySession map[string]*viewer
@@ -84,6 +86,7 @@ func (r *roster) confirm(v *viewer) {
 	if v.seating.seated.Load() && v.demand.connected.Load() && !v.seating.confirmed.Swap(true) && v.seating.seat.connected.Add(1) == 1 {
 		r.connected.Add(1)
 	}
+	r.charge(v)
 }
 
 // release ends a viewer's hold on its seat, if it has one. A silent viewer's session goes on without, in case it is heard again.
@@ -94,6 +97,7 @@ func (r *roster) release(v *viewer) {
 	if v.seating.confirmed.Swap(false) && v.seating.seat.connected.Add(-1) == 0 {
 		r.connected.Add(-1)
 	}
+	r.charge(v)
 }
 
 // remove notes that a viewer's session has ended.

@@ -22,17 +22,18 @@ const stockRoomWait, ownRoomWait = 2 * time.Second, 200 * time.Millisecond
 // Turns take that long only for a stream of few packets, whose viewers bear a silence of 1.75 s before they ask again.
 const ownTurnWait = 1400 * time.Millisecond
 
-// Condition implements backup.Edge.
+// Condition implements backup.Edge. It counts the room in sessions like those that the edge backs up.
 func (e *Edge) Condition() backup.Condition {
-	now, viewers := mono.Now(), e.roster.len()
+	now, seated, price := mono.Now(), e.roster.seated(), e.backedUp.price.load()
+	viewers := seated.Viewers
 	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.fedWithin(now, feedLostAfter) && !e.reach.doubted(now)}
-	if e.roomForMigration() == nil {
-		condition.Room = min(e.migrationLimit(), e.control.decided().RoomFor(true, viewers).Viewers) - viewers
+	if e.roomForMigration(price) == nil {
+		condition.Room = min(e.migrationLimit(), e.control.decided().RoomFor(true, seated, price).Viewers) - viewers
 		condition.Lasting = e.lastingRoom(condition.Room, viewers)
 		condition.AtOnce = min(condition.Room, e.control.decided().Spare.MigrationsFitting())
 	}
 	if decided := e.control.decided(); decided.Lowered == 0 {
-		condition.Ample = min(condition.Room, e.limit(true)-viewers, decided.RoomFor(false, viewers).Viewers-viewers)
+		condition.Ample = min(condition.Room, e.limit(true)-viewers, decided.RoomFor(false, seated, price).Viewers-viewers)
 	}
 	return condition
 }
@@ -52,7 +53,7 @@ type standby struct {
 
 // StandBy implements backup.Edge.
 func (e *Edge) StandBy(d *backup.Description, watcher transport.StandbyWatcher) (backup.Standby, error) {
-	release := e.holdStreams(d.Broadcast, d.Streams)
+	release := e.holdStreams(d)
 	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Remote, releasingWatcher{watcher, release})
 	if err != nil {
 		release()
@@ -97,7 +98,7 @@ func (s standby) TakeOver(m backup.Migration) error {
 
 func (s standby) seat(m backup.Migration) error {
 	e := s.edge
-	if err := e.roomForMigration(); err != nil {
+	if err := e.roomForMigration(e.priceWith(s.viewing.Request, len(s.viewing.Offer.Video), len(s.viewing.Offer.Audio))); err != nil {
 		return err
 	}
 	if !m.HandedOver || !m.Planned { // an owner paces a drain itself

@@ -63,7 +63,7 @@ func (v *viewer) arrive(now mono.Time) bool {
 	if !v.migration.inherited { // only a handshake shows that the viewer hears the edge
 		e.reach.confirm()
 	}
-	limit := e.arrivalLimit(v.seating.played.Load())
+	limit := v.arrivalLimit(v.seating.played.Load())
 	if v.seating.seated.Load() || v.takeSeat(limit-int(e.reservations.claims.Load())) {
 		e.roster.confirm(v)
 		return true
@@ -85,11 +85,12 @@ func (v *viewer) takeSeat(limit int) bool {
 
 // arrivalLimit returns the number of seats within which a viewer without a reservation must find one.
 // The edge must also be able to carry it, since all the offers made during a network cut connect together when it heals.
-func (e *Edge) arrivalLimit(played bool) int {
-	decided := e.control.decided()
-	limit := min(e.limit(played), decided.Movers.Viewers)
+func (v *viewer) arrivalLimit(played bool) int {
+	e := v.edge
+	decided, seated := e.control.decided(), e.roster.seated()
+	limit := min(e.limit(played), decided.Movers.For(seated, v.demand.price()).Viewers)
 	if !played {
-		limit = min(limit, decided.Newcomers.Viewers)
+		limit = min(limit, decided.Newcomers.For(seated, v.demand.price()).Viewers)
 	}
 	return limit
 }
@@ -107,11 +108,11 @@ func (v *viewer) awaitSeat(now mono.Time, conn *transport.Conn) mono.Time {
 // pursueClaim takes a seat if one has come free. It reports false if none will, because the reservations have all been used.
 func (v *viewer) pursueClaim(now mono.Time) bool {
 	e, expired := v.edge, now > v.seating.claimUntil
-	if e.roster.connectedSeats() >= e.arrivalLimit(v.seating.played.Load()) {
+	if e.roster.connectedSeats() >= v.arrivalLimit(v.seating.played.Load()) {
 		return false
 	}
 	// Reservations that outlast the claim are those of moved viewers who came later. They have left it a seat within their own, higher limit.
-	if !v.takeSeat(e.arrivalLimit(v.seating.played.Load() || expired)) {
+	if !v.takeSeat(v.arrivalLimit(v.seating.played.Load() || expired)) {
 		return !expired
 	}
 	v.endClaim()

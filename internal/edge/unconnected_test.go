@@ -109,6 +109,7 @@ func TestAnOfferThatIsShedLosesItsSeatAndIsEndedOnceItConnects(t *testing.T) {
 	r.sampleViewers(mono.Now())
 	d := r.control.controller.Idle(1)
 	d.Shed, d.Movers = 1, overload.Room{Limit: signal.Bitrate}
+	r.control.sample.Viewers[0].Shed = true
 	r.carryOut(d)
 	if time.Sleep(100 * ms); v.entry.left.Load() || r.roster.len() != 0 || v.arrive(mono.Now()) {
 		t.Errorf("it has been ended: %v; %d seats are taken", v.entry.left.Load(), r.roster.len())

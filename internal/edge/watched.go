@@ -7,6 +7,8 @@ import (
 
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -40,39 +42,63 @@ func (e *Edge) capacity() int {
 	return max(e.seats, 1)
 }
 
-// streamCounts counts the sessions that need each stream. Its zero value is empty.
+// streamCounts counts the backed-up sessions that need each stream. Its zero value is empty.
 type streamCounts struct {
+	price sharedRate // of an average one
+
 	mu       sync.Mutex
+	all      int
 	sessions map[media.StreamID]int
+	parts    map[part]int
 }
 
 // holdStreams keeps a backed-up session's streams at the edge until release is called, which may be done more than once.
-func (e *Edge) holdStreams(broadcast string, streams []string) (release func()) {
-	for _, id := range e.backedUp.add(broadcast, streams, 1) {
+func (e *Edge) holdStreams(d *backup.Description) (release func()) {
+	parts := make([]part, len(d.Streams))
+	for i, stream := range d.Streams {
+		parts[i] = part{media.StreamID{Broadcast: d.Broadcast, Stream: stream}, i < len(parts)-d.NoVideo, i < len(parts)-d.NoAudio}
+	}
+	for _, id := range e.backedUp.add(parts, 1) {
 		if upstream := e.upstream.Load(); upstream != nil {
 			(*upstream).Subscribe(id)
 		}
 	}
-	return sync.OnceFunc(func() { e.backedUp.add(broadcast, streams, -1) })
+	return sync.OnceFunc(func() { e.backedUp.add(parts, -1) })
 }
 
 // add changes the counts of a session's streams, and returns those that had none.
-func (c *streamCounts) add(broadcast string, streams []string, sessions int) (added []media.StreamID) {
+func (c *streamCounts) add(parts []part, sessions int) (added []media.StreamID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.sessions == nil {
-		c.sessions = map[media.StreamID]int{}
+	if c.all += sessions; c.sessions == nil {
+		c.sessions, c.parts = map[media.StreamID]int{}, map[part]int{}
 	}
-	for _, stream := range streams {
-		id := media.StreamID{Broadcast: broadcast, Stream: stream}
-		if c.sessions[id] == 0 {
-			added = append(added, id)
+	for _, p := range parts {
+		if c.sessions[p.stream] == 0 {
+			added = append(added, p.stream)
 		}
-		if c.sessions[id] += sessions; c.sessions[id] == 0 {
-			delete(c.sessions, id)
-		}
+		addCount(c.sessions, p.stream, sessions)
+		addCount(c.parts, p, sessions)
 	}
 	return added
+}
+
+func addCount[K comparable](counts map[K]int, key K, more int) {
+	if counts[key] += more; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
+// reprice follows the streams' bitrates.
+func (c *streamCounts) reprice(priceOf func(part) overload.Rate) {
+	c.mu.Lock()
+	parts, all := maps.Clone(c.parts), max(c.all, 1)
+	c.mu.Unlock()
+	var sum tally // whose result does not depend on the map's order
+	for p, sessions := range parts {
+		sum.replace(new(overload.Rate), priceOf(p).Times(float64(sessions)))
+	}
+	c.price.store(sum.sum().Times(1 / float64(all)))
 }
 
 // releasingWatcher lets go of a standby's streams when it closes.

@@ -39,7 +39,7 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 		return signal.Grant{}, health.ErrSplit
 	}
 	// An edge that is about to refuse a crowd must not fetch all that the crowd asks for.
-	if !slices.ContainsFunc(request.Streams, missing) || request.Replaces != "" || e.Load().HasRoom(request.Moved) {
+	if !slices.ContainsFunc(request.Streams, missing) || request.Replaces != "" || e.MayHaveRoom(request.Moved) {
 		streams := make([]media.StreamID, len(request.Streams))
 		for i, wanted := range request.Streams {
 			streams[i] = id(wanted.Stream)

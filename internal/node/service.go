@@ -16,7 +16,9 @@ func (n *Node) hints() []placement.Candidate {
 	sample := n.loads().Edges()
 	candidates := make([]placement.Candidate, 0, len(sample)+1)
 	if n.edge != nil {
-		candidates = append(candidates, placement.Candidate{Name: n.plan.Name, Own: true, Near: true, Load: new(n.edge.Load()), At: mono.Now()})
+		load := n.edge.Load()
+		load.Left = n.edge.Left()
+		candidates = append(candidates, placement.Candidate{Name: n.plan.Name, Own: true, Near: true, Load: &load, At: mono.Now()})
 	}
 	for i, edge := range sample {
 		if edge.Name != n.plan.Name {

@@ -30,7 +30,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
 - [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
 - [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
-- [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
 - [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
 - [A fleet with 2,000 streams does not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Failures that were seen once, and not traced](seen-once.md)
@@ -44,7 +43,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
-- [A crowd that waits for one broadcast keeps another's newcomers out](waiters-use-up-the-join-credits.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
@@ -120,6 +118,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
+- [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
 - [AAC with a spelled-out layout stayed silent after an outage of SRT](srt-forgot-a-spelled-out-layout.md)
 - [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
 - [A browser's own player waited 4 s for a slow stream's index](slow-stream-held-its-index-back.md)
@@ -479,6 +478,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Nothing warned of uneven audio timestamps](uneven-audio-unnoticed.md)
 - [A log that nobody read stopped the node](unread-log.md)
 - [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)
+- [A crowd that waits for one broadcast keeps another's newcomers out](waiters-use-up-the-join-credits.md)
 - [`Watch` returned a dead door's error in place of the refusal](watch-lost-the-reason.md)
 - [A webhook was sent before it was stored](webhook-sent-before-it-was-stored.md)
 - [An end had a false reason or time, or came while the audio played](webhook-end-was-false.md)

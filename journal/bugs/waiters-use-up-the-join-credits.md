@@ -1,6 +1,6 @@
 # A crowd that waits for one broadcast keeps another's newcomers out
 
-State: open
+State: fixed
 
 Found by: a model tester of access (access-9)
 
@@ -8,6 +8,9 @@ Found by: a model tester of access (access-9)
 
 **Cause.** `Credits.ChargeOffer` charges each `not-live` against the edge's joins. The door's `serveLine` spends each credit on the next waiter, even if its answer is known.
 
-**Fix.** None was tried, for lack of time. A door could share one `not-live` among all offers for the same streams.
+**Fix.** A door remembers each edge's refusal of a subject's streams. While that edge's credit is scarce, one such answer serves all offers of the next 0.1 s.
+Offers for streams that were absent at the last try also wait behind all others, so that many small crowds do no more harm than a large one.
 
-**Test.** `TestKnownIssues/waiters-use-up-the-join-credits` in `internal/sim` is expected to fail. It shows the refusals, but not waits of over 3 s.
+**Cost.** While credit is scarce, a waiter can hear `not-live` for 0.1 s after the stream has begun.
+
+**Test.** The schedule `crowd-waits-for-another` in `internal/sim`. In the tester's case, no newcomer was refused, and the slowest started in 0.1 s.

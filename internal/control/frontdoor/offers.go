@@ -118,7 +118,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	fled := left.Edges()
 	caller.came = mono.Now().Add(-intake.Waited(r))
 	edge, reply, err := d.seat(r.Context(), caller, request)
-	if err == nil && request.Moved && (reply.Load.Queued || !reply.Load.HasRoom(false)) && d.neverConnected(r.Context(), caller.ticket.Played) {
+	if err == nil && request.Moved && (reply.Load.Queued || !reply.Load.HasRoomFor(false, reply.Needs)) && d.neverConnected(r.Context(), caller.ticket.Played) {
 		d.abandon(edge, reply.Grant.Session) // its seat was one that no newcomer could have had
 		caller.played, request.Moved = false, false
 		edge, reply, err = d.seat(r.Context(), caller, request)

@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/rtc/sdp"
 )
 
 // membersSampled is how many nodes of the member list are considered beside the
@@ -61,11 +62,12 @@ func (d *Door) homes(request signal.WatchRequest) (homes []placement.Candidate) 
 	return homes
 }
 
-// subject names what a viewer asks for, so that a refusal which is about its streams is repeated only to those who ask for the same.
+// subject names what a viewer asks for, so that a refusal which is about its streams or their rate is repeated only to those who ask for the same.
 func subject(request signal.WatchRequest) string {
-	names := []string{strconv.FormatBool(request.Partial), request.Broadcast}
+	video, audio := sdp.CountLines(request.Offer)
+	names := []string{strconv.FormatBool(request.Partial), strconv.Itoa(video), strconv.Itoa(audio), request.Broadcast}
 	for _, wanted := range request.Streams {
-		names = append(names, wanted.Stream)
+		names = append(names, wanted.Stream, strconv.FormatBool(wanted.Muted))
 	}
 	return strings.Join(names, "/")
 }

@@ -65,6 +65,8 @@ type Edge interface {
 	ConfirmOwner(ctx context.Context, session string) (isViewer bool, err error)
 	RelistBackups(ctx context.Context, session, fragment string) (string, error)
 	Load() signal.Load
+	Left() *signal.Left
+	Needs(signal.WatchRequest) signal.Rate
 	NeverConnected(serial uint64) bool
 }
 
@@ -143,7 +145,7 @@ func (d SessionService) load(role fleet.Role) signal.Load {
 	switch {
 	case role == fleet.Edge && d.Edge != nil:
 		load := d.Edge.Load()
-		load.Credit = d.Credits.Grant(mono.Now())
+		load.Credit, load.Left = d.Credits.Grant(mono.Now()), d.Edge.Left()
 		return load
 	case role == fleet.Origin && d.Origin != nil:
 		return signal.Load{Seats: math.MaxInt16, Closed: d.Draining()} // senders are few, so they are not counted
@@ -158,7 +160,7 @@ func (d SessionService) watch(ctx context.Context, request signal.WatchRequest) 
 		d.Credits.ChargeOffer(mono.Now(), request.Door, err == nil)
 		return grant, err
 	})
-	reply.Load.Credit = d.Credits.GrantTo(mono.Now(), request.Door)
+	reply.Load.Credit, reply.Needs = d.Credits.GrantTo(mono.Now(), request.Door), d.Edge.Needs(request)
 	if err == nil {
 		for _, wanted := range request.Streams {
 			reply.Grant.MinBitrate += d.MinBitrate(media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream})

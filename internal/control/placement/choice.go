@@ -92,7 +92,7 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 		}
 		r := rating{name: candidate.Name, rank: candidate.Rank}
 		candidate.Near = candidate.Near != offer.Abroad
-		if r.prospect, r.occupancy = l.assess(now, candidate, offer.Moved); slices.Contains(offer.Doubts, candidate.Name) {
+		if r.prospect, r.occupancy = l.assess(now, candidate, offer); slices.Contains(offer.Doubts, candidate.Name) {
 			r.prospect = max(r.prospect, doubted)
 		}
 		if e := l.entries[candidate.Name]; e != nil && (!e.mayCall(now) || now < e.holds[offer.kind()].until(false)) {
@@ -126,8 +126,8 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 }
 
 // assess returns a candidate's prospect and the share of its seats that is taken or spoken for.
-func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospect, float64) {
-	known := cmp.Or(l.entries[candidate.Name], &neverCalled)
+func (l *ledger) assess(now mono.Time, candidate Candidate, offer *Offer) (prospect, float64) {
+	known, moved := cmp.Or(l.entries[candidate.Name], &neverCalled), offer.Moved
 	load := known.latest(now, candidate)
 	switch {
 	case known.silent && !candidate.Own && !known.hasRestarted(candidate):
@@ -141,7 +141,7 @@ func (l *ledger) assess(now mono.Time, candidate Candidate, moved bool) (prospec
 	switch {
 	case load.Closed:
 		return closed, occupancy
-	case !load.HasRoom(moved):
+	case !known.hasRoom(now, load, offer):
 		return full, occupancy
 	case load.Doubted:
 		return doubted, occupancy

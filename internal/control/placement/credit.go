@@ -68,16 +68,22 @@ func (a *account) mayCall(now mono.Time) bool {
 }
 
 // lacksRoom reports whether the node's last word was that it has no seat for the offer.
-func (e *entry) lacksRoom(offer *Offer) bool { return !offer.Replaces && !e.load.HasRoom(offer.Moved) }
+func (e *entry) lacksRoom(offer *Offer) bool {
+	needs := offer.known.needs
+	if !offer.known.answered { // it may need next to nothing
+		needs = signal.Rate{Bits: 1}
+	}
+	return !offer.Replaces && !e.load.HasRoomFor(offer.Moved, needs)
+}
 
 // answerFor returns what the door can say in the node's name to an offer for which it has no credit.
 // It is nil if the door is only waiting for a reply, which will bring more.
 func (e *entry) answerFor(now mono.Time, offer *Offer) *signal.Refusal {
-	last := e.last[offer.kind()]
-	if now.Sub(last.at) > e.credit.Pause+signal.CreditLife {
+	last, life := e.last[offer.kind()], e.credit.Pause+signal.CreditLife
+	if now.Sub(last.at) > life {
 		last = lastAnswer{}
 	}
-	switch {
+	switch absent := offer.justRefused(now, e.name, life); {
 	case !e.current(now).Scarce:
 		return nil
 	case last.Refusal != nil && last.holdsFor(offer):
@@ -86,6 +92,8 @@ func (e *entry) answerFor(now mono.Time, offer *Offer) *signal.Refusal {
 		return nil
 	case e.lacksRoom(offer):
 		return signal.RefuseFull(cmp.Or(e.load.Shortage, signal.Seats), "the edge can take no more viewers")
+	case absent != nil:
+		return absent
 	case last.Refusal != nil:
 		return errNoCredit
 	}
@@ -94,19 +102,24 @@ func (e *entry) answerFor(now mono.Time, offer *Offer) *signal.Refusal {
 
 // holdsFor reports whether another offer would have been refused alike.
 func (r lastAnswer) holdsFor(offer *Offer) bool {
-	if r.Reason == signal.NotLive || r.Reason == signal.Unavailable {
+	if r.isAboutStreams() || dependsOnRate(r.Refusal) {
 		return r.subject == offer.Subject
 	}
 	return slices.Contains(byWeight, r.Reason)
 }
 
-// answered notes the end of a call that took credit. The error is the call's, and the load counts only if the node has answered.
-func (l *ledger) answered(name string, offer *Offer, load signal.Load, err error) {
+func (r lastAnswer) isAboutStreams() bool {
+	return r.Reason == signal.NotLive || r.Reason == signal.Unavailable
+}
+
+// answered notes the end of a call that took credit. The error is the call's, and the reply counts only if the node has answered.
+func (l *ledger) answered(name string, offer *Offer, reply Reply, err error) {
 	l.updateAccount(name, func(e *entry) {
 		if e.underWay--; err == nil || signal.IsRefusal(err) {
 			now, refusal := mono.Now(), signal.AsRefusal(err)
-			e.hear(now, load)
+			e.hear(now, reply.Load)
 			e.last[offer.kind()] = lastAnswer{withoutHold(refusal), offer.Subject, now}
+			offer.known.note(name, e.last[offer.kind()], reply.Needs)
 			e.holds[offer.kind()].note(now, refusal)
 		}
 	})

@@ -220,6 +220,7 @@ func TestADoorWithoutCreditRepeatsOnlyARefusalThatHoldsForTheOffer(t *testing.T)
 			f[0].refusal = signal.Refuse(said, "")
 			place := f.door()
 			for range 3 {
+				time.Sleep(searchEvery + time.Millisecond) // or they would share an answer, and leave credit
 				_ = place(Offer{Subject: "game"})
 			}
 			got := [2]signal.Reason{place(Offer{Subject: "game"}).Reason, place(Offer{Subject: "cam1"}).Reason}

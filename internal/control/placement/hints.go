@@ -18,7 +18,7 @@ func (p *Pool) confirmFull(ctx context.Context, came mono.Time, offer Offer, ful
 	for {
 		now, candidates := mono.Now(), p.config.Candidates()
 		switch waited, newest := now.Sub(came), newestHint(candidates); {
-		case slices.ContainsFunc(p.ledger.withRoom(now, candidates, offer.Moved), func(name string) bool { return name != offer.Avoid }):
+		case slices.ContainsFunc(p.ledger.withRoom(now, candidates, &offer), func(name string) bool { return name != offer.Avoid }):
 			return nil
 		case newest == 0:
 			return &OutOfReach{Refusal: signal.Refuse(signal.Unavailable, "this door reaches no origin, so it does not know which %s has room", p.config.Role)}

@@ -51,10 +51,12 @@ type ledger struct {
 	entries  map[string]*entry
 	sweptAt  mono.Time
 	credited bool
+	subjects subjects
 }
 
 type entry struct {
 	account
+	name        string
 	load        signal.Load
 	heardAt     mono.Time
 	offers      int       // waiting for credit, or sent and not yet answered
@@ -103,7 +105,7 @@ func (l *ledger) update(now mono.Time, name string, change func(*entry)) {
 func (l *ledger) entryOf(now mono.Time, name string) *entry {
 	if l.entries[name] == nil {
 		l.sweep(now)
-		if l.entries[name] = new(entry); l.credited {
+		if l.entries[name] = (&entry{name: name}); l.credited {
 			l.entries[name].credit.Offers = 1
 		}
 	}
@@ -189,7 +191,7 @@ func (l *ledger) mayOnlyBeSlow(now mono.Time, candidates []Candidate, offer *Off
 		if c.Near {
 			limit = patience
 		}
-		return now.Sub(e.silentSince) < limit && e.latest(now, c).HasRoom(offer.Moved)
+		return now.Sub(e.silentSince) < limit && e.hasRoom(now, e.latest(now, c), offer)
 	})
 }
 
@@ -214,11 +216,11 @@ func (l *ledger) silentLoads(now mono.Time, candidates []Candidate) map[string]*
 }
 
 // withRoom returns the candidates that have room, by a hint or a reply.
-func (l *ledger) withRoom(now mono.Time, candidates []Candidate, moved bool) (names []string) {
+func (l *ledger) withRoom(now mono.Time, candidates []Candidate, offer *Offer) (names []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, candidate := range candidates {
-		if prospect, _ := l.assess(now, candidate, moved); prospect.hopeful() && prospect != nearUnknown && prospect != farUnknown {
+		if prospect, _ := l.assess(now, candidate, offer); prospect.hopeful() && prospect != nearUnknown && prospect != farUnknown {
 			names = append(names, candidate.Name)
 		}
 	}
@@ -244,10 +246,10 @@ func (l *ledger) shortage(now mono.Time, candidates []Candidate) (limit signal.L
 }
 
 // hasDoubtedRoom reports whether the latest word of a node is that it has room, but viewers fail to reach it.
-func (l *ledger) hasDoubtedRoom(now mono.Time, candidate Candidate, moved bool) (has bool) {
+func (l *ledger) hasDoubtedRoom(now mono.Time, candidate Candidate, offer *Offer) (has bool) {
 	l.update(now, candidate.Name, func(e *entry) {
 		load := e.latest(now, candidate)
-		has = load != nil && load.Doubted && load.HasRoom(moved)
+		has = load != nil && load.Doubted && e.hasRoom(now, load, offer)
 	})
 	return has
 }

@@ -80,10 +80,10 @@ type waiter struct {
 	turn     chan error // gets nil once the offer may be sent, or else its refusal
 }
 
-// rank orders waiters. Viewers who are failing over go first. Then a caller's first offer goes before anybody's second,
-// and one that has come back at its turn before one that has just come.
+// rank orders waiters. Offers for streams that were absent at the last try go last. Of the others, viewers who are failing over go first.
+// Then a caller's first offer goes before anybody's second, and one that has come back at its turn before one that has just come.
 func (w *waiter) rank() (rank int) {
-	for _, later := range [...]bool{!w.offer.Moved, w.offer.repeat, !w.offer.Returns} {
+	for _, later := range [...]bool{w.offer.unlikely, !w.offer.Moved, w.offer.repeat, !w.offer.Returns} {
 		if rank *= 2; later {
 			rank++
 		}
@@ -149,7 +149,10 @@ func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 			known = e.answerFor(now, w.offer)
 		}
 		releasing[kind] = releasing[kind] || w.held && now < e.releaseAt
-		switch {
+		switch absent := w.offer.justRefused(now, e.name, searchEvery); {
+		// A crowd that waits for a stream shares one answer, so that it leaves the credit to those who can be admitted.
+		case scarce && absent != nil:
+			w.turn <- absent
 		case releasing[kind] && now < deadline:
 			next = min(next, e.releaseAt, deadline)
 			return false

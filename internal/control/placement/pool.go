@@ -70,6 +70,8 @@ type Reply struct {
 	Grant signal.Grant
 	ETag  string
 	Load  signal.Load
+	// Needs is what the viewer's lowest layers take of an edge's room. It is zero if the edge does not have the streams.
+	Needs signal.Rate `codec:",omitempty"`
 }
 
 // Offer is a request for a session, and the ways to make it.
@@ -94,6 +96,8 @@ type Offer struct {
 	// Undo ends a session that is not needed after all.
 	Undo func(node, session string)
 
+	known          *subject
+	unlikely       bool // a node has lately refused its streams
 	ranked, repeat bool // it has been in a line; its caller already had an offer there. The ledger's lock guards them
 }
 
@@ -103,6 +107,7 @@ func (o *Offer) deadline() mono.Time { return o.Came.Add(signal.LongestInLine) }
 // Place returns the node that took the offer, or else a *signal.Refusal, which may be wrapped in an *OutOfReach.
 func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {
 	offer.Came = cmp.Or(offer.Came, mono.Now())
+	p.ledger.recall(mono.Now(), &offer)
 	if offer.Returns {
 		p.turns[offer.Moved].noteReturn(mono.Now())
 	}
@@ -120,9 +125,8 @@ func (p *Pool) place(ctx context.Context, offer Offer) (node string, reply Reply
 	for _, name := range p.ledger.dueProbes(began, s.candidates) {
 		go p.probe(name)
 	}
-	verdict := p.verdicts[offer.Moved]
-	if offer.Prefer == "" && len(p.ledger.withRoom(began, s.candidates, offer.Moved)) == 0 {
-		if refusal := verdict.share(began); refusal != nil {
+	if offer.Prefer == "" && len(p.ledger.withRoom(began, s.candidates, &offer)) == 0 {
+		if refusal := p.sharedRefusal(began, &offer); refusal != nil {
 			return "", Reply{}, refusal
 		}
 	}
@@ -130,7 +134,7 @@ func (p *Pool) place(ctx context.Context, offer Offer) (node string, reply Reply
 		s = p.newSearch(offer)
 		node, reply, err = s.run(ctx)
 	}
-	verdict.reach(mono.Now(), offer.Moved, err)
+	p.conclude(mono.Now(), &offer, err)
 	if err == nil || signal.AsRefusal(err).Reason != signal.Full || s.unpolled <= 0 {
 		return node, reply, err
 	}
@@ -138,7 +142,7 @@ func (p *Pool) place(ctx context.Context, offer Offer) (node string, reply Reply
 		return "", Reply{}, err
 	}
 	node, reply, err = p.newSearch(offer).run(ctx)
-	verdict.reach(mono.Now(), offer.Moved, err)
+	p.conclude(mono.Now(), &offer, err)
 	return node, reply, err
 }
 

@@ -68,7 +68,7 @@ func (s *search) shun() {
 		failed = append(slices.Clip(failed), s.offer.Avoid)
 	}
 	for _, name := range failed {
-		if s.pool.ledger.hasDoubtedRoom(mono.Now(), find(s.candidates, name), s.offer.Moved) {
+		if s.pool.ledger.hasDoubtedRoom(mono.Now(), find(s.candidates, name), &s.offer) {
 			s.shunned = append(s.shunned, name)
 		}
 	}
@@ -113,7 +113,7 @@ func (s *search) reason() error {
 	if s.refusal == nil || s.refusal.Reason != signal.NotLive {
 		tried := slices.AppendSeq(append(s.polled, s.offer.Avoid), maps.Keys(s.asked))
 		better := func(load signal.Load) bool {
-			return load.HasRoom(s.offer.Moved) || !load.Closed && s.heardOnlyOfClosedNodes()
+			return s.pool.ledger.fits(load, &s.offer) || !load.Closed && s.heardOnlyOfClosedNodes()
 		}
 		if refusal := s.pool.outOfReach(tried, better, isFull); refusal != nil {
 			return refusal
@@ -260,7 +260,7 @@ func (s *search) call(node string, creditBy mono.Time) (Reply, error) {
 	if s.pool.hasAnswered(node, err) {
 		s.pool.replyTime.replied(mono.Now().Sub(sentAt))
 	}
-	ledger.answered(node, &s.offer, reply.Load, err)
+	ledger.answered(node, &s.offer, reply, err)
 	return reply, err
 }
 
@@ -293,7 +293,7 @@ func (s *search) refused(o outcome) (final bool) {
 		return false
 	}
 	s.busy = refusal.Reason == signal.Unavailable || refusal.Reason == signal.Busy
-	if s.busy && (o.reply.Load == signal.Load{} || o.reply.Load.HasRoom(s.offer.Moved)) {
+	if s.busy && (o.reply.Load == signal.Load{} || s.pool.ledger.fits(o.reply.Load, &s.offer)) {
 		s.missedRoom = refusal
 	}
 	weight := slices.Index(byWeight, refusal.Reason)

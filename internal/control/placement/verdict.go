@@ -38,17 +38,39 @@ func (v *verdict) share(now mono.Time) error {
 	return v.refusal
 }
 
-// reach records how a search ended. One mover's "full" is not the next one's, whose old edge may take it back.
-func (v *verdict) reach(now mono.Time, moved bool, err error) {
+// reach records a refusal if it holds, and otherwise that there is none to share.
+func (v *verdict) reach(now mono.Time, refusal error, holds bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.refusal, v.reachedAt = nil, now
-	if !signal.IsRefusal(err) {
-		return
+	if v.refusal, v.reachedAt = nil, now; holds {
+		v.refusal = refusal
 	}
-	reason := signal.AsRefusal(err).Reason
+}
+
+// conclude records how a search ended. One mover's "full" is not the next one's, whose old edge may take it back.
+// A fleet that is out of seats is full for every newcomer. Any other limit may leave room for a thinner stream.
+func (p *Pool) conclude(now mono.Time, offer *Offer, err error) {
+	var refusal signal.Refusal
+	if signal.IsRefusal(err) {
+		refusal = *signal.AsRefusal(err)
+	}
 	_, cutOff := errors.AsType[*OutOfReach](err)
-	if cutOff || reason == signal.Unfed || reason == signal.Full && !moved {
-		v.refusal = err
+	isFull := refusal.Reason == signal.Full && !offer.Moved
+	forAll := cutOff || refusal.Reason == signal.Unfed || isFull && !dependsOnRate(&refusal)
+	if p.verdicts[offer.Moved].reach(now, err, forAll); !offer.Moved {
+		offer.known.verdict.reach(now, err, isFull && !forAll)
 	}
+}
+
+// sharedRefusal returns the verdict that holds for an offer, or nil if it is the offer's turn to search.
+func (p *Pool) sharedRefusal(now mono.Time, offer *Offer) error {
+	if refusal := p.verdicts[offer.Moved].share(now); refusal != nil || offer.Moved {
+		return refusal
+	}
+	return offer.known.verdict.share(now)
+}
+
+// dependsOnRate reports whether a viewer of a thinner stream might not have been refused.
+func dependsOnRate(refusal *signal.Refusal) bool {
+	return refusal.Reason == signal.Full && refusal.Limit != "" && refusal.Limit != signal.Seats
 }

@@ -110,9 +110,17 @@ type Load struct {
 	Shortage Limit
 	// Credit is for the door that has called. The hints leave it out too.
 	Credit Credit `codec:",omitempty"`
+	// Left is nil unless the path or the processor limits the edge before its seats do. The hints leave it out too.
+	Left *Left `codec:",omitempty"`
 	// Unknown holds the fields that a later release has added to a hint, so that the tree passes them on.
 	Unknown string `codec:"-"`
 }
+
+// Rate is traffic a second.
+type Rate struct{ Bits, Packets float64 }
+
+// Left is the highest rate of its lowest layers at which an edge would admit one more viewer. It is infinite where there is no limit.
+type Left struct{ Newcomer, Mover Rate }
 
 // Limit returns the number of viewers at which a newcomer, or a moved viewer, is turned away.
 func (l Load) Limit(moved bool) int {
@@ -130,5 +138,17 @@ func (l Load) Filled(moved bool) Load {
 	return l
 }
 
-// HasRoom reports whether the edge would admit a newcomer, or a moved viewer.
+// HasRoom reports whether the edge would admit a newcomer, or a moved viewer, who takes the mean of its viewers.
 func (l Load) HasRoom(moved bool) bool { return !l.Closed && l.Viewers < l.Limit(moved) }
+
+// HasRoomFor is HasRoom for a viewer whose lowest layers need some rate, which is zero if it is not known.
+func (l Load) HasRoomFor(moved bool, needs Rate) bool {
+	if l.Left == nil || needs == (Rate{}) || l.Closed || l.Queued && !moved {
+		return l.HasRoom(moved)
+	}
+	left := l.Left.Newcomer
+	if moved {
+		left = l.Left.Mover
+	}
+	return needs.Bits <= left.Bits && needs.Packets <= left.Packets
+}

@@ -102,6 +102,8 @@ type Description struct {
 	// A backup subscribes to these at once, without unpacking the Viewing.
 	Broadcast string
 	Streams   []string
+	// NoVideo and NoAudio say for how many of the last Streams the offer has no such line.
+	NoVideo, NoAudio int `codec:",omitempty"`
 }
 
 // Viewing is what a session's viewer has asked for, and can play.

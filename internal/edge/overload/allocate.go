@@ -74,6 +74,7 @@ type Viewer struct {
 	Moved     bool             // it came from another edge
 	Playing   bool             // it has connected
 	Migrating bool             // it was taken over from another edge, and has yet to acknowledge media
+	Stays     bool             // it may never ask again if it is sent away
 	Demand    [Bottom + 1]Rate // what it would take, by steps down from the layers that it asked for
 	// Rise comes on top of Demand when the sender's bitrate has just risen. That may be a passing burst,
 	// so it costs layers, which come back, and never a seat.
@@ -85,12 +86,7 @@ type Viewer struct {
 
 	Steps   int  // how many layers it goes without; the last decision's, on the way in
 	Surplus bool // it is served only while its shard is on time
-}
-
-// Room is how many viewers an edge takes, and what it has run out of then.
-type Room struct {
-	Viewers int
-	Limit   signal.Limit
+	Shed    bool // it is to be sent away
 }
 
 // prices turn a viewer's traffic into load.
@@ -108,6 +104,8 @@ func (p *prices) overhead(extra Rate) load {
 
 // totals are the loads of all viewers together.
 type totals struct {
+	viewers           int
+	prices            prices
 	lowest, wanted    load
 	rise              load // of the lowest layers
 	allotted, sending Rate
@@ -117,14 +115,15 @@ type totals struct {
 	recent            int     // viewers who came less than settledAfter ago
 	recentMovers      int     // those of them who came from another edge
 	arrivals          int     // newcomers, in the last group
-	movers            int     // moved viewers, in the same
+	arriving          load    // their lowest layers
+	moving            load    // those of the viewers who moved here in the last group
 	natives           int     // viewers who came as newcomers, at any time
 	connecting        int     // viewers whose handshake or migration is under way
 }
 
 // total adds the viewers up. Those who had not settled at wholeAt, when nobody was last lowered, are the crowd.
 func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
-	t.wanted[processor] = p.senders
+	t.viewers, t.prices, t.wanted[processor] = len(viewers), *p, p.senders
 	for i := range viewers {
 		v := &viewers[i]
 		lowest, wanted := p.of(v.Demand[Bottom]), p.of(v.Demand[0])
@@ -139,7 +138,7 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		if !v.Moved {
 			t.natives++
 		} else if now.Sub(v.Since) < group {
-			t.movers++
+			t.moving = t.moving.plus(1, lowest)
 		}
 		if v.Moved && now.Sub(v.Since) < pricedAfter {
 			t.unpriced += wanted[processor]
@@ -150,7 +149,7 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		promised := wanted
 		if !v.settled(now) {
 			if promised = lowest; now.Sub(v.Since) < group {
-				t.arrivals++
+				t.arrivals, t.arriving = t.arrivals+1, t.arriving.plus(1, lowest)
 			}
 		}
 		if !v.settled(wholeAt) {
@@ -257,25 +256,17 @@ func (p *prices) joins(sending load) float64 {
 	return math.Ceil(joins)
 }
 
-// room returns how many viewers fit under a mark, if so many take the load and each further one the mean of their lowest layers.
-func (t *totals) room(viewers int, taken, mark load) Room {
-	room := Room{Viewers: math.MaxInt32}
-	for r, lowest := range t.lowest {
-		if fit := float64(viewers) * (1 + (mark[r]-taken[r])/lowest); lowest > 0 && fit < float64(room.Viewers) {
-			room = Room{max(int(fit), 0), limits[r]}
-		}
-	}
-	return room
-}
-
 // moversRoom returns the room for viewers who fail over, beside the load of the lowest layers. The moves' own checks and calls
 // raise that load for some seconds. They do not take away the share that was kept in reserve, as long as nobody would be shed.
-func (t *totals) moversRoom(viewers int, lowest load, reserve float64) Room {
-	room := t.room(viewers, lowest, failoverLimit)
-	if kept := int(math.Ceil(float64(t.natives) / (1 - reserve))); reserve > 0 {
-		room.Viewers = max(room.Viewers, min(kept, t.room(viewers, lowest, shedLimit).Viewers))
+func (t *totals) moversRoom(lowest load, reserve float64) Room {
+	most := t.room(lowest, failoverLimit).most
+	if reserve > 0 {
+		kept, unshed := t.loadOf(int(math.Ceil(float64(t.natives)/(1-reserve)))), t.room(lowest, shedLimit).most
+		for r := range most {
+			most[r] = max(most[r], min(kept[r], unshed[r]))
+		}
 	}
-	return room
+	return t.roomUpTo(most)
 }
 
 // headroomToCome returns how much of the processor time under a mark will be the headroom of those who take the rest.

@@ -29,12 +29,12 @@ func TestLayersAreRaisedIntoHalfOfTheSpareTimeUntilTheyAreSent(t *testing.T) {
 }
 
 func TestTheTrafficOfMovesTakesNoRoomThatWasKeptForThem(t *testing.T) {
-	all := totals{natives: 54, lowest: load{packets: 0.75}}
+	all := totals{viewers: 100, natives: 54, lowest: load{packets: 0.75}}
 	for _, c := range []struct {
 		overhead, reserve float64
 		want              int
 	}{{0, 0.5, 118}, {0.1, 0, 105}, {0.1, 0.5, 108}, {0.2, 0.5, 101}} {
-		if got := all.moversRoom(100, load{packets: 0.75 + c.overhead}, c.reserve).Viewers; got != c.want {
+		if got := all.moversRoom(load{packets: 0.75 + c.overhead}, c.reserve).Viewers; got != c.want {
 			t.Errorf("%+v: there is room for %d", c, got)
 		}
 	}

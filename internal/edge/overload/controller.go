@@ -79,7 +79,7 @@ type Decision struct {
 
 	HandOver int // viewers to pass on to edges with room
 	Evacuate int // viewers to pass on at once if their backups have room, the newest first, because they would soon be shed
-	Shed     int // viewers to send away, the newest first
+	Shed     int // how many viewers are marked to be sent away
 
 	rush rushRoom
 }
@@ -108,7 +108,7 @@ type Controller struct {
 
 // Idle returns the decision before the first sample.
 func (c *Controller) Idle(shards int) Decision {
-	unlimited, p := Room{Viewers: math.MaxInt32}, c.pathPrices(c.capacity(Rate{}))
+	p := c.pathPrices(c.capacity(Rate{}))
 	return Decision{Tick: shortestTick, Newcomers: unlimited, Movers: unlimited, MoversPath: forMovers(c.capacity(Rate{})), Spare: unstated, Joins: c.joins(&p, load{}, shards)}
 }
 
@@ -156,23 +156,24 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	t.promised = t.promised.plus(1, overhead)
 	t.discountForecast(c.costs.busy, lowest[processor])
 	mark := c.newcomersMark(now, &t, sending)
-	d.Newcomers, d.Movers, d.rush = c.newcomersRoom(&t, viewers, mark), t.moversRoom(viewers, lowest, s.Reserve), c.rushRoom(now, s, &t, lowest, mark)
-	if d.rush.coming > 0 && viewers >= d.rush.newcomers && s.Offers >= leastOffers && !late && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {
+	d.Newcomers, d.Movers, d.rush = c.newcomersRoom(&t, viewers, mark), t.moversRoom(lowest, s.Reserve), c.rushRoom(now, s, &t, lowest, mark)
+	if d.rush.coming > 0 && viewers >= d.rush.newcomers.Viewers && s.Offers >= leastOffers && !late && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {
 		d.Pause, c.pausedAt = pauseFor, now
 	}
 	if p.seat[processor] > 0 && c.costs.saturated() { // the prices are too low, or joins take what they leave
 		d.Newcomers = Room{Limit: limits[processor]}
 	}
 	coming := min(t.arrivals, s.FreeSeats, max(d.Newcomers.Viewers-viewers, 0))
-	reserved := load{}.plus(float64(coming)/float64(max(viewers, 1)), t.lowest)
+	reserved := load{}.plus(float64(coming)/float64(max(t.arrivals, 1)), t.arriving)
 	c.had = c.had[:0]
 	for i := range s.Viewers {
 		c.had = append(c.had, s.Viewers[i].Steps)
 	}
 	used := lowest.plus(1, t.rise)
 	if c.known() { // more will follow those who are failing over, and the ledger admits them only once layers have been lowered
-		expected := max(float64(t.movers)/float64(max(viewers, 1)), s.Reserve/(1-s.Reserve))
-		used = used.plus(expected, load{bits: t.lowest[bits], packets: t.lowest[packets]})
+		for _, r := range []int{bits, packets} {
+			used[r] += max(t.moving[r], s.Reserve/(1-s.Reserve)*t.lowest[r])
+		}
 	}
 	p.allocate(now, s.Viewers, used, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
 	d.Spare = c.spare(s, extra)
@@ -182,12 +183,9 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	p.markSurplus(s.Viewers, c.surplusMark(&d).plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))
 	c.nameEstimates(&d, c.capacity(s.Feed))
-	d.Shed, d.HandOver = c.shed(now, s.Span, lowest, p.senders, &t, viewers), c.evenOut(now, s, &t, d.Lowered)
-	if lowest[processor] > shedLimit[processor] { // a late shard's prices overshoot, so the rest wait for the next measurement
-		d.Shed = min(d.Shed, (viewers+1)/2)
-		if c.unfit >= evacuateAfter && c.costs.late() {
-			d.Evacuate = min(viewers-int(float64(viewers)*downgradeLimit[processor]/lowest[processor]), viewers/2)
-		}
+	d.Shed, d.HandOver = c.shed(now, s, lowest, &t), c.evenOut(now, s, &t, d.Lowered)
+	if lowest[processor] > shedLimit[processor] && c.unfit >= evacuateAfter && c.costs.late() {
+		d.Evacuate = p.evacuees(s.Viewers, lowest[processor])
 	}
 	return d
 }
@@ -214,31 +212,33 @@ func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load 
 func (c *Controller) newcomersRoom(t *totals, viewers int, mark load) Room {
 	if t.arrivals == viewers { // an edge that fills from empty has nobody to protect, and its first viewers seem costly while they catch up
 		c.lastRoom = Room{}
-		return t.room(viewers, t.promised, mark)
+		return t.room(t.promised, mark)
 	}
 	mark[processor] *= c.costs.pricedShare() // a crowd takes all its room at once, so that must not rest on a discount
-	room := t.room(viewers, t.promised, mark)
-	room.Viewers = max(room.Viewers, c.roomInAStall(t, viewers, mark))
+	most := t.room(t.promised, mark).most
+	most[processor] = max(most[processor], c.roomInAStall(t, viewers, mark))
+	room := t.roomUpTo(most)
 
 	// It then gets no more until it has been measured. Its viewers count as soon as they connect, and their work only when it is done.
 	// A shard that has no rest cannot be measured either: it sends more with each tick, so its viewers seem cheaper than they will be.
 	filled := c.lastRoom.Limit == limits[processor] && viewers >= c.lastRoom.Viewers
 	if filled && room.Viewers > viewers && (float64(t.arrivals) > crowdViewers*float64(viewers) || c.costs.busy >= fullBusy) {
-		room = Room{viewers, limits[processor]}
+		most[processor] = t.loadOf(viewers)[processor]
+		room = t.roomUpTo(most)
 	}
 	c.lastRoom = room
 	return room
 }
 
-// roomInAStall returns the room of an edge that had some until other work took its cores. That often passes within a second or two.
+// roomInAStall returns the processor time for the lowest layers at an edge that had room until other work took its cores. That often passes within a second or two.
 // So it costs layers at once, but a slow stream of newcomers is refused only if it lasts, or if the lowest layers do not fit.
-func (c *Controller) roomInAStall(t *totals, viewers int, mark load) int {
+func (c *Controller) roomInAStall(t *totals, viewers int, mark load) float64 {
 	if c.lastRoom.Viewers <= viewers {
 		return 0
 	}
-	lowestFit := t.room(viewers, t.lowest, admitLimit).Viewers
 	mark[processor] /= c.costs.lastingShare()
-	return min(t.room(viewers, t.promised, mark).Viewers, lowestFit, int((1+stallGrowth)*float64(viewers-t.arrivals)))
+	grown := t.loadOf(int((1 + stallGrowth) * float64(viewers-t.arrivals)))
+	return min(t.room(t.promised, mark).most[processor], admitLimit[processor], grown[processor])
 }
 
 func (c *Controller) prices(path Rate) prices {
@@ -298,33 +298,6 @@ func (c *Controller) measureExtra(s *Sample, expected, booked Rate) {
 		c.extra = c.extra.Plus(change.Times(weight(s.Span.Seconds() / 1.5)))
 		c.extra = c.extra.atLeast(expected.Times(-leastOverhead)) // less may only mean that viewers are starting or the sender has stopped
 	}
-}
-
-// shed returns how many must go, once the lowest layers have been too much for a whole group and that has made the edge late.
-// The further they are beyond the mark, the less an error of the prices can explain it, and the less time they are given.
-func (c *Controller) shed(now mono.Time, span time.Duration, lowest load, senders float64, t *totals, viewers int) int {
-	excess := 0.0
-	for r := range lowest {
-		excess = max(excess, lowest[r]/shedLimit[r])
-	}
-	if excess > 1 && now.Sub(c.behindAt) < group/2 {
-		c.unfit += time.Duration(float64(min(span, Interval)) * min(max(excess*excess*excess, 1), 4))
-	} else {
-		c.unfit = max(c.unfit-span, 0)
-	}
-	if c.unfit < group {
-		return 0
-	}
-	c.unfit = 0
-	beyond := func(taken, mark load) int { return max(viewers-t.room(viewers, taken, mark).Viewers, 0) }
-	mark := shedLimit.plus(-shedMargin, shedLimit)
-	// Those who fitted before the latest came are given another round, in which the limit may rise again.
-	// Nor do they pay for the repairs and checks that an overflow brings.
-	if t.recent > 0 {
-		mark[bits], mark[packets] = admitLimit[bits], admitLimit[packets] // with less to spare, a path takes many seconds to make up for the overflow
-		return min(beyond(lowest, mark), t.recent)
-	}
-	return beyond(t.lowest.plus(1, load{processor: senders}), mark)
 }
 
 // evenOut returns how many to hand over, while viewers are kept low here and other edges have room.

@@ -20,10 +20,10 @@ func (c *Controller) nameEstimates(d *Decision, stated Rate) {
 		d.rush.limit = signal.Estimate
 	}
 	learnt := c.path.capacity()
-	for _, room := range []*Room{&d.Newcomers, &d.Movers} {
-		byLearnt := room.Limit == signal.Bitrate && learnt.Bits < stated.Bits || room.Limit == signal.Packets && learnt.Packets < stated.Packets
+	for r, byLearnt := range [...]bool{bits: learnt.Bits < stated.Bits, packets: learnt.Packets < stated.Packets} {
 		if byLearnt && (!c.path.confirmed() || !c.path.usage.usedUp(learnt)) {
-			room.Limit = signal.Estimate
+			d.Newcomers.rename(r, signal.Estimate)
+			d.Movers.rename(r, signal.Estimate)
 		}
 	}
 }

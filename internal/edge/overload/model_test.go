@@ -86,7 +86,7 @@ func (m *model) carrying(viewers float64) *model {
 
 // offer brings viewers, and returns how many are admitted.
 func (m *model) offer(count int, moved bool) (admitted int) {
-	room := m.RoomFor(moved, len(m.viewers))
+	room := m.room(moved)
 	m.offers += float64(count) / group.Seconds()
 	for ; admitted < count && len(m.viewers) < room.Viewers; admitted++ {
 		v := Viewer{Since: m.now, Moved: moved, Playing: true, Demand: m.layers, Sending: m.layers[Bottom]}
@@ -242,3 +242,12 @@ func (m *model) during(d time.Duration, check func()) {
 }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// room returns the room for one more viewer.
+func (m *model) room(moved bool) Room {
+	seated := Audience{Viewers: len(m.viewers)}
+	for i := range m.viewers {
+		seated.Lowest = seated.Lowest.Plus(m.viewers[i].Demand[Bottom])
+	}
+	return m.RoomFor(moved, seated, m.layers[Bottom])
+}

@@ -85,16 +85,32 @@ func (r *requests) load(path Rate, bursts float64) load {
 	return load{bits: all.Bits / path.Bits, packets: all.Packets / path.Packets}
 }
 
-// RoomFor returns the room that holds for the next viewer, at an edge that has so many. It names a rush unless the edge is full anyway.
-func (d *Decision) RoomFor(moved bool, viewers int) Room {
-	room, inRush := d.Newcomers, d.rush.newcomers
-	if moved {
-		room, inRush = d.Movers, d.rush.movers
-	}
-	if d.rush.holds && viewers < room.Viewers && inRush < room.Viewers {
-		return Room{inRush, d.rush.limit}
+// RoomFor returns the room that holds for the next viewer, as in Room.For. It names a rush unless the edge is full anyway.
+func (d *Decision) RoomFor(moved bool, seated Audience, next Rate) Room {
+	lasting, passing := d.rooms(moved)
+	room := lasting.For(seated, next)
+	if d.rush.holds && seated.Viewers < room.Viewers {
+		if inRush := passing.For(seated, next).Viewers; inRush < room.Viewers {
+			return Room{Viewers: inRush, Limit: d.rush.limit}
+		}
 	}
 	return room
+}
+
+// Left returns the highest rate for which RoomFor has a seat.
+func (d *Decision) Left(moved bool, seated Audience) Rate {
+	lasting, passing := d.rooms(moved)
+	if d.rush.holds {
+		return lasting.Left(seated).atMost(passing.Left(seated))
+	}
+	return lasting.Left(seated)
+}
+
+func (d *Decision) rooms(moved bool) (lasting, inRush *Room) {
+	if moved {
+		return &d.Movers, &d.rush.movers
+	}
+	return &d.Newcomers, &d.rush.newcomers
 }
 
 // Coming returns for how many newcomers beyond its room an edge may have some within a second or two. They are worth holding back.
@@ -104,7 +120,7 @@ func (d *Decision) Coming() int { return d.rush.coming }
 type rushRoom struct {
 	holds             bool
 	limit             signal.Limit
-	newcomers, movers int
+	newcomers, movers Room
 	coming            int // the further newcomers for whom feedback may soon show room
 }
 
@@ -114,19 +130,19 @@ func (c *Controller) rushRoom(now mono.Time, s *Sample, t *totals, lowest, mark 
 	case c.path.enforced() && s.Offers >= leastOffers:
 		return rushRoom{
 			holds:     true,
-			newcomers: t.room(viewers, t.promised.plus(1, c.path.requests.load(known, askedAgain)), mark).Viewers,
-			movers:    t.room(viewers, lowest.plus(c.path.pacer.trust(), c.path.requests.load(known, 1)), failoverLimit).Viewers,
+			newcomers: t.room(t.promised.plus(1, c.path.requests.load(known, askedAgain)), mark),
+			movers:    t.room(lowest.plus(c.path.pacer.trust(), c.path.requests.load(known, 1)), failoverLimit),
 		}
 	case c.known() && !c.NoDoor && s.Offers >= leastOffers && viewers >= leastViewers:
 		burst := c.path.requests.burst() // the lasting part is in the overhead by now
 		share := load{bits: charged(burst).Bits / c.rate().Bits, packets: burst.Packets / c.rate().Packets}
-		left := t.room(viewers, t.promised.plus(askedAgain, share), mark).Viewers
-		return rushRoom{holds: max(share[bits], share[packets]) > crowdShare, newcomers: left, movers: math.MaxInt32}
+		left := t.room(t.promised.plus(askedAgain, share), mark)
+		return rushRoom{holds: max(share[bits], share[packets]) > crowdShare, newcomers: left, movers: unlimited}
 	case !c.path.enforced() && !c.known():
 		// Movers were watching too, so a limit that is only guessed does not keep them out.
-		room := rushRoom{holds: true, newcomers: c.provenRoom(now, s.Viewers), movers: math.MaxInt32}
-		if room.coming = room.newcomers / 2; !c.path.queuedLately() {
-			room.coming = min(room.newcomers, math.MaxInt32/comingTimes) * comingTimes
+		room := rushRoom{holds: true, newcomers: Room{Viewers: c.provenRoom(now, s.Viewers)}, movers: unlimited}
+		if room.coming = room.newcomers.Viewers / 2; !c.path.queuedLately() {
+			room.coming = min(room.newcomers.Viewers, math.MaxInt32/comingTimes) * comingTimes
 		}
 		return room
 	}
@@ -164,9 +180,9 @@ func (c *Controller) provenRoom(now mono.Time, viewers []Viewer) int {
 	seenRate := c.path.capacity().atLeast(Rate{1, 1})
 	p := c.pathPrices(seenRate)
 	t := p.total(now, now, viewers)
-	provenLow := t.room(len(viewers), t.lowest.plus(1, p.overhead(c.extra)), shedLimit).Viewers
+	provenLow := t.room(t.lowest.plus(1, p.overhead(c.extra)), shedLimit).Viewers
 	t.lowest = t.wanted // nobody is lowered for a limit that is not known
-	proven := t.room(len(viewers), t.wanted.plus(1, p.overhead(c.extra)).plus(1, c.path.requests.load(seenRate, askedAgain)), admitLimit).Viewers
+	proven := t.room(t.wanted.plus(1, p.overhead(c.extra)).plus(1, c.path.requests.load(seenRate, askedAgain)), admitLimit).Viewers
 	growth := blindGrowth
 	if c.path.queuedLately() || c.path.vote.bursts && c.path.requests.crowd(seenRate) {
 		filling := now.Sub(viewers[0].Since) - seenWithin

@@ -27,7 +27,7 @@ func TestACrowdIsNotSeatedInTheRoomThatItsRequestsTake(t *testing.T) {
 			t.Fatalf("with %d viewers it drops %.1f%%, media is %.2f s late, and %d were shed", len(m.viewers), 100*dropped, m.backlog, m.shed)
 		}
 	}
-	if room := m.RoomFor(false, len(m.viewers)); room.Viewers >= m.Newcomers.Viewers || room.Limit != signal.Estimate {
+	if room := m.room(false); room.Viewers >= m.Newcomers.Viewers || room.Limit != signal.Estimate {
 		t.Errorf("its room is %+v", room)
 	}
 	m.requests = Rate{}
@@ -87,11 +87,11 @@ func TestRequestsKeepNewcomersOffAStatedPathOnlyWhileTheyCome(t *testing.T) {
 	m := stated().seat(leastViewers)
 	m.requests.Packets = 0.3 * 2 * m.Bitrate / leastCharge
 	m.surge(100, time.Second)
-	if room := m.RoomFor(false, len(m.viewers)); room.Limit != signal.Rush || len(m.viewers) > 2*leastViewers {
+	if room := m.room(false); room.Limit != signal.Rush || len(m.viewers) > 2*leastViewers {
 		t.Errorf("it has %d viewers, and its room is %+v", len(m.viewers), room)
 	}
 	m.requests = Rate{}
-	if m.run(1500 * time.Millisecond); m.RoomFor(false, len(m.viewers)).Limit == signal.Rush {
+	if m.run(1500 * time.Millisecond); m.room(false).Limit == signal.Rush {
 		t.Error("the rush outlasts its requests")
 	}
 }
@@ -103,7 +103,7 @@ func TestAPathWithNoKnownLimitTakesAllOfADeadEdgesViewersAtOnce(t *testing.T) {
 		m.run(5 * time.Second)
 		for range 10 {
 			if admitted := m.offer(100, true); admitted < 100 {
-				t.Fatalf("an edge that had %d viewers refuses movers at %d: %+v", earlier, len(m.viewers), m.RoomFor(true, len(m.viewers)))
+				t.Fatalf("an edge that had %d viewers refuses movers at %d: %+v", earlier, len(m.viewers), m.room(true))
 			}
 			m.run(Interval)
 		}
@@ -132,7 +132,7 @@ func TestAnAudienceDoesNotDoubleAgainAfterACrowdHasTroubledIt(t *testing.T) {
 			m.viewers[i].Troubled = m.now
 		}
 		m.during(2*group, func() {
-			if room := m.RoomFor(false, seated).Viewers; room <= seated || (room >= 2*seated) == troubled {
+			if room := m.room(false).Viewers; room <= seated || (room >= 2*seated) == troubled {
 				t.Fatalf("troubled: %v; an edge with %d viewers has room for %d", troubled, seated, room)
 			}
 		})

@@ -72,3 +72,8 @@ func (as Attributes) Direction(otherwise string) string {
 	}
 	return otherwise
 }
+
+// CountLines returns how many video and audio sections a description has, without parsing it.
+func CountLines(text string) (video, audio int) {
+	return strings.Count(text, "\nm=video "), strings.Count(text, "\nm=audio ")
+}
