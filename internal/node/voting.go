@@ -84,7 +84,13 @@ func (n *Node) awaitVoters(ctx context.Context) {
 
 func (n *Node) voterList() permit.List {
 	voters := n.fleet.Voters()
-	return permit.List{ID: n.fleet.VotersID(), Size: len(voters), Self: voters.Self(), Rivalled: n.fleet.RivalVoter(permit.Lapse) != ""}
+	list := permit.List{ID: n.fleet.VotersID(), Size: len(voters), Self: voters.Self(), Rivalled: n.fleet.RivalVoter(permit.Lapse) != ""}
+	for place, voter := range voters {
+		if n.fleet.GrantsNothing(voter) {
+			list.Stopped = append(list.Stopped, place)
+		}
+	}
+	return list
 }
 
 // votingWarnings says if an origin can get no permit, or could not after the loss of one other node.

@@ -105,7 +105,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	s := newSender(request, offered, publication, reader, mono.Now, o.config.Log)
 	o.admitted++
 	s.number = o.admitted
-	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past)
+	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past, request.Rank)
 	o.messages.join(mono.Now(), s, request.Message)
 	// ffmpeg, which takes no requests, encodes its first picture before it offers. No wait can make that a new one.
 	if offered.Remote.Sends = true; s.feedback.takesRequests() {

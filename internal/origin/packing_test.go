@@ -51,7 +51,7 @@ func newCamera(t *testing.T, slicesEach, size int) *camera {
 	c.offered.Audio, c.offered.Video.RIDs = nil, nil
 	clock, log := func() mono.Time { return c.now }, slog.New(slog.NewTextHandler(&c.log, nil))
 	c.sender = newSender(request(1, ""), &c.offered, c, c, clock, log)
-	c.sender.asker = withoutVoters().NewAsker(c.sender.stream, signal.Past{})
+	c.sender.asker = withoutVoters().NewAsker(c.sender.stream, signal.Past{}, signal.Rank{OwnEncoder: true})
 	return c
 }
 

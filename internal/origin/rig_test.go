@@ -162,7 +162,7 @@ func (r *rig) run(d time.Duration) {
 	if r.sender == nil {
 		clock, log := func() mono.Time { return r.now }, slog.New(slog.NewTextHandler(&r.log, nil))
 		r.sender = newSender(request(1, ""), &r.offered, r, r, clock, log)
-		r.sender.asker = withoutVoters().NewAsker(r.sender.stream, signal.Past{})
+		r.sender.asker = withoutVoters().NewAsker(r.sender.stream, signal.Past{}, signal.Rank{OwnEncoder: true})
 	}
 	for end := r.now.Add(d); r.now < end && r.closed == nil; r.now = r.now.Add(tickEvery) {
 		r.closed = r.sender.tick(r.now, r)

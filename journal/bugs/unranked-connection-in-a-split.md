@@ -1,23 +1,33 @@
 # A split let two origins ask one encoder together
 
-Ids: leads-10 of f187c207
+Ids: leads-10 of f187c207, last-4
 
 State: partly fixed
 
-Found by: a model tester (leads)
+Found by: a model tester (leads, and the latest fixes)
 
 **How it showed.** An encoder with one connection without a priority, and a standby at -1, got keyframe requests 0.01 s apart.
 
 **Cause.** The first needs no permit until it hears of another, and the split kept it from hearing.
 
-**Fix.** During a suspected split, a sender of priority 0 or less is not asked if it began during the split and has heard of no other sender. One without a priority waits a window if it began as the split did, and needs permits if its stream has had a sender with a priority. Requiring permits of every lone sender would leave it without keyframes whenever one of two machines dies.
+**Fix.** No request goes without the voters' word, unless the sender says `encoder=own`. A lone sender's origin claims its stream in every roll call, and a voter grants no permit for a claimed stream.
+The sender is asked while the voters that have not accepted the claim are no majority. Nothing rests on noticing a split, or on what an origin remembers.
 
-**A try that failed (turn-2).** At first no such sender was asked. One dead machine looks like a split, so a standby that makes keyframes only when asked then never took over. A model tester (senders) found that. A standby from before the split is known on the other side, so permits cover it.
+**Tries that failed.**
 
-**Cost.** A lone sender with such a priority that begins within an hour of a machine's silent death needs periodic keyframes, or `encoder=own`.
+- At first no sender of priority 0 or less was asked during a suspected split. One dead machine looks like a split, so a standby that makes keyframes only when asked never took over (turn-2).
+- Then three rules went by when each sender began, and by what its origin had heard. They missed a positive priority, sides that had never met, and an origin that had restarted (last-4). They are deleted.
+- A permit for each request of a lone sender was dropped on paper. With two voters, the loss of either would stop all requests. Half of the voters are enough to keep a majority from forming.
+- Claims at first barred only permits. Two tests then showed requests together on two connections without a priority, which their checker used to excuse. A claim now waits for an earlier one that is still being renewed.
 
-**What is left.** Sides that have never met suspect no split. A connection without a priority is also not covered beside one with a positive priority that its origin has never heard of. Each origin then sees just what it would if its sender were alone and a machine had died. So one of the two kinds of lone sender would have to go without requests after a machine's death, which the failed try has shown to be the worse bug.
+**Cost.** A lone sender is not asked once most voters have been silent for 30 s, or if it begins while they are. Voters that were seen to stop do not count as silent.
+A sender with a priority that connects after a lone sender's origin has failed is not asked for up to 62 s. A roll call grows by about 18 bytes for each lone sender.
 
-An origin that restarts during a split has forgotten the standby, and so asks beside it too (last-4, from a model tester of the latest fixes). The failed try had covered that. `TestAnOriginThatRestartsInASplitDoesNotAskBesideTheStandby` is expected to fail.
+**What is left.** Two connections that both lack a priority can be asked together for 30 s of a split, or throughout if each side has half of the voters. A whole fleet closes one of the two, so the manual has no such set-up.
+The later one's origin sees just what it would if the first origin had died, and the sender had connected again. Waiting would leave every such sender unasked for 62 s.
 
-**Tests.** `TestAnEncoderThatStartsInASplitWithOneUnrankedConnectionIsAskedInTurn` and `TestAStandbyWithoutAPositivePriorityIsAskedAfterAMachineIsLost`. `TestAnUnrankedConnectionIsAskedInTurnWithAHigherOneBeyondASplit` is expected to fail.
+A claim also counts at a voter that has stopped or is catching up, after 2.75 s. That voter may have forgotten a permit, which matters only if a path holds that request for longer during a split.
+Likewise, a restarted voter that can copy from no other votes after 33 s, which outlasts a claim but not a request that is held after its end.
+
+**Tests.** `permit/claim_test.go`, in which `TestTwoLoneConnectionsAreAskedInTurnAcrossASplit` is expected to fail. In `treesim`, `TestAnUnrankedConnectionIsAskedInTurnWithAHigherOneBeyondASplit`,
+`TestAnOriginThatRestartsInASplitDoesNotAskBesideTheStandby` and `TestAnUnrankedConnectionIsAskedInTurnBetweenSidesThatNeverMet`.

@@ -124,14 +124,14 @@ func (s *Sender) Poll(now mono.Time, wall time.Time, sending Sending) Orders {
 
 	orders := Orders{State: signal.Starting, Shared: s.sharesEncoder(now), Silent: s.origin.around.Unheard()}
 	if s.Airing() {
-		orders.State, orders.MayAsk, orders.Wanted = signal.OnAir, !s.askedBeyondSplit(now), s.Wanted(now)|uint8(keyframe.All&^s.airing.opened)
+		orders.State, orders.MayAsk, orders.Wanted = signal.OnAir, true, s.Wanted(now)|uint8(keyframe.All&^s.airing.opened)
 		if orders.Taken = s.airing.taken; s.state == onAir && now >= s.airing.delayUntil && len(s.held) == 0 {
 			orders.Settled = uint8(s.airing.opened)
 		}
 		return orders
 	}
 	if s.campaign.askingSince != 0 && s.isNamed(now) && len(s.held) == 0 && s.nextKeyframeFollows(now) {
-		orders.MayAsk, orders.Wanted = !s.askedBeyondSplit(now), uint8(keyframe.All)
+		orders.MayAsk, orders.Wanted = true, uint8(keyframe.All)
 	}
 	outranks, bid := s.contest.Source.Priority < s.rank.Priority, s.campaign.bid
 	if (s.rank.StandsBy || s.candidate.Aired() && outranks) && s.contest.carried(now) && (s.state != bidding || bid.Against != 0) {

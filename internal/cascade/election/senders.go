@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"spillway.example/spillway/internal/base/hold"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/cascade/feed"
@@ -61,7 +60,6 @@ type Senders struct {
 	informed         reports   // on all streams at once, as in a fleet that is not selective
 	selectiveAt      mono.Time // when a child last sent a report that left streams out
 	tickedAt, wokeAt mono.Time // the origin's latest tick, and the latest after a pause
-	splitSince       mono.Time // since when the fleet may be cut in two, or zero
 }
 
 // reports is an unbroken run of reports from children that know what is on air.
@@ -83,7 +81,6 @@ type contest struct {
 	sampleLife time.Duration
 	informed   reports   // on this stream
 	heardAt    mono.Time // when any child last spoke of it
-	ranked     bool      // a sender with a priority has been on air, or has stood by
 
 	deliveringAt mono.Time      // when a child last said that frames are coming
 	arrivingAt   mono.Time      // when one that takes them last did
@@ -118,7 +115,7 @@ func (c *contest) presume(now mono.Time) {
 func (c *contest) advance(now, sentAt mono.Time, said *wire.OnAir) (latest bool) {
 	lastSender := c.Source.Sender
 	order := c.Update(now, sentAt, said, c.sampleLife)
-	if c.ranked = c.ranked || said.Priority != 0 || said.Standby != 0; order > 0 {
+	if order > 0 {
 		c.stoppedAt, c.delivered = 0, c.delivered && said.Sender == lastSender
 	}
 	return order >= 0
@@ -226,9 +223,6 @@ func (o *Senders) NoteTick(now mono.Time, pause time.Duration) {
 		}
 	}
 }
-
-// NoteSplit says whether another origin may be on the other side of a split.
-func (o *Senders) NoteSplit(now mono.Time, suspected bool) { hold.While(&o.splitSince, suspected, now) }
 
 // TakeReport takes what a child's arbiter says.
 func (o *Senders) TakeReport(now, sentAt mono.Time, report *wire.Report) {

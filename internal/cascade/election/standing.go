@@ -12,7 +12,6 @@ import (
 	"spillway.example/spillway/internal/cascade/trail"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/origin/keyframe"
 )
 
 // Only a higher priority, or a newer sender without one, displaces a sender that is delivering. A session is closed only on proof.
@@ -29,9 +28,6 @@ var (
 
 	errReplaced = signal.Refuse(signal.Replaced, "another sender has taken over the stream; give each a priority= to keep one standing by")
 )
-
-// splitNoticedWithin is longer than word of a split takes to reach an origin.
-const splitNoticedWithin = 2 * keyframe.Window
 
 // standing is a sender's place among the senders of its stream.
 type standing struct {
@@ -156,25 +152,9 @@ func (s *Sender) provenCutoff() int64 {
 }
 
 // sharesEncoder reports whether another connection may have the sender's encoder. A sender without a priority counts only
-// once another has been heard of, or in a split if the stream has had one with a priority.
+// once another has been heard of. Until then, its claim at the voters keeps any other from being asked.
 func (s *Sender) sharesEncoder(now mono.Time) bool {
-	return !s.rank.OwnEncoder && (s.rank.StandsBy || now < s.standing.othersUntil || s.contest.ranked && s.origin.splitSince != 0)
-}
-
-// askedBeyondSplit reports whether an origin on the other side of a split may ask the sender's encoder for keyframes, unknown to the voters.
-//
-// A lone sender without a priority needs no permit. So a sender that may be its standby is not asked if it began during the split, and has
-// heard of no other sender. One that began sooner is known on the other side, where every sender then needs permits.
-// A standby is asked until the split is noticed, so a sender without a priority that began about then waits for a window.
-func (s *Sender) askedBeyondSplit(now mono.Time) bool {
-	since := s.origin.splitSince
-	switch {
-	case since == 0 || s.rank.OwnEncoder:
-		return false
-	case s.rank.StandsBy:
-		return s.rank.Priority <= 0 && s.standing.othersUntil == 0 && since.Sub(s.source().SenderAt) < splitNoticedWithin
-	}
-	return now.Sub(since) < keyframe.Window && since.Sub(s.source().SessionAt) < splitNoticedWithin
+	return !s.rank.OwnEncoder && (s.rank.StandsBy || now < s.standing.othersUntil)
 }
 
 // noteOtherSenders takes what a child says of the stream's other senders. One with a priority may stay connected behind a split

@@ -78,7 +78,6 @@ func (o *Origin) Tick(now mono.Time) (next mono.Time) {
 	}
 	if round {
 		o.edges.NextRound(now)
-		o.senders.NoteSplit(now, o.edges.AnyParted(func(origin string) bool { return origin != o.self.Name }))
 		o.audiences.nextRound(now)
 		o.feeds.Directory.SetAwaited(o.senders.Awaited(now))
 		o.feeds.Directory.Tidy(now, o.children.Acknowledged())

@@ -72,10 +72,18 @@ func (f *Fleet) reaches(voter Voter) bool {
 // AccountsForMajority reports whether the node reaches a majority of the voters, or has itself seen them stop. The rest of the fleet
 // cannot then be running without it. A refused connection does not show that a voter has stopped, since a firewall may have refused it.
 func (f *Fleet) AccountsForMajority() bool {
-	return f.Voters().Majority(func(voter Voter) bool {
-		member, listed := f.View().Find(voter.Name)
-		return f.reaches(voter) || listed && f.config.Witness.Met(member) && !f.config.Witness.MayRun(member)
-	})
+	return f.Voters().Majority(func(voter Voter) bool { return f.reaches(voter) || f.sawStop(voter) })
+}
+
+// GrantsNothing reports whether a voter that takes no calls is known to take nobody's: it has stopped, or its address names no single member.
+func (f *Fleet) GrantsNothing(voter Voter) bool {
+	return voter.Name == "" && f.reaches(voter) || f.sawStop(voter)
+}
+
+// sawStop reports whether the node has itself seen a voter stop.
+func (f *Fleet) sawStop(voter Voter) bool {
+	member, listed := f.View().Find(voter.Name)
+	return listed && f.config.Witness.Met(member) && !f.config.Witness.MayRun(member)
 }
 
 // HasFleetsSecret reports whether a token that this node cannot verify is known not to be its fleet's.

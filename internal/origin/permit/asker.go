@@ -12,6 +12,9 @@ import (
 // A check that has no answer is repeated after a quarter of the time that it has waited, within these bounds.
 const soonestCheck, latestCheck = 50 * time.Millisecond, time.Second
 
+// claimAfter gives a new session time to hear of its stream's other senders, whom its claim would hold up.
+const claimAfter = 500 * time.Millisecond
+
 // Checker sends ICE connectivity checks on the path that carries the keyframe requests.
 type Checker interface {
 	// Check sends a check, or repeats the one that awaits its answer.
@@ -43,6 +46,8 @@ type Asker struct {
 	peer   *Peer
 	holder Holder
 	number uint64 // of its latest record
+	own    bool   // its encoder has no other connection, so the voters have no say
+	claims bool   // its peer lists the stream for it
 
 	phase   phase
 	shared  bool      // the voters have been told of the last request, or the one being prepared
@@ -56,11 +61,11 @@ type Asker struct {
 }
 
 // NewAsker returns the asker for a session at this node. Name it before its first Step.
-func (p *Peer) NewAsker(stream media.StreamID, past signal.Past) *Asker {
+func (p *Peer) NewAsker(stream media.StreamID, past signal.Past, rank signal.Rank) *Asker {
 	if past.Session == "" { // no session is earlier than the first, however long its offer has waited
 		past.Age = -1
 	}
-	return &Asker{peer: p, holder: Holder{Stream: stream, First: past.Session, Age: past.Age}}
+	return &Asker{peer: p, own: rank.OwnEncoder, holder: Holder{Stream: stream, First: past.Session, Age: past.Age, Unranked: !rank.StandsBy}}
 }
 
 // Name gives the session's name, which is unique in the fleet.
@@ -75,9 +80,13 @@ func (a *Asker) Step(now mono.Time, checker Checker, due, shared bool) bool {
 	if a.phase == unstarted { // the sender may have been asked on another session until now
 		a.phase, a.retryAt = idle, now.Add(Spacing)
 	}
-	if shared && !a.shared {
-		a.shared = true
+	if shared && (!a.shared || a.claims) {
+		a.shared, a.claims = true, false
 		a.announce(now)
+	}
+	if !shared && !a.own && !a.claims && a.phase == idle && now >= a.retryAt.Add(claimAfter-Spacing) {
+		a.claims = true
+		a.peer.claim(now, a.holder)
 	}
 	switch a.phase {
 	case idle:
@@ -98,7 +107,7 @@ func (a *Asker) begin(now mono.Time, checker Checker, due, shared bool) bool {
 		return false
 	}
 	if a.beganAt = now; !shared {
-		return true
+		return a.own || a.peer.holds(now, a.holder)
 	}
 	// A request on a dead path would get no receipt, and would bar the encoder's other connections until it lapsed.
 	if a.checkedAt == 0 && now >= a.recheckAt {
@@ -162,6 +171,8 @@ func (a *Asker) End(now mono.Time, bySender bool) {
 	if a.phase == voting {
 		a.awaitBallot(now, false)
 	}
+	a.claims = false
+	a.peer.withdraw(now, a.holder, a.clearAt)
 }
 
 // announce tells the voters when the encoder may next be asked.
@@ -169,6 +180,9 @@ func (a *Asker) announce(now mono.Time) {
 	if a.shared {
 		a.number++
 		a.peer.announce(now, a.holder, a.number, max(a.clearAt, now))
+	}
+	if !a.claims {
+		a.peer.withdraw(now, a.holder, a.clearAt)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"spillway.example/spillway/internal/base/hold"
 	"spillway.example/spillway/internal/base/mono"
 )
 
@@ -26,6 +27,7 @@ type Network interface {
 // Its methods may be called from any goroutine.
 type Peer struct {
 	network Network
+	id      uint64
 
 	mu      sync.Mutex
 	random  *rand.Rand
@@ -34,12 +36,17 @@ type Peer struct {
 	remotes []remote  // by place in the list
 	voter   *voter    // nil unless the node is on the list
 	leaving mono.Time // since when the node has been about to stop; zero if it is not
+
+	claims    map[Holder]*claim
+	listings  uint64    // how many lists of them it has sent
+	changedAt mono.Time // when one was last made or withdrawn
 }
 
 // remote is what a peer knows of one voter.
 type remote struct {
 	state     VoterState
 	stateAsOf mono.Time // when the roll call that showed it was sent
+	idleSince mono.Time // since when it has been known to grant nothing, or zero
 	calledAt  mono.Time // of the last roll call
 	calling   bool      // that call awaits its reply
 	unsent    []notice  // those that have failed, for the next tick
@@ -55,7 +62,7 @@ type notice struct {
 
 // NewPeer returns a peer that takes part from its first Tick.
 func NewPeer(network Network, random *rand.Rand) *Peer {
-	return &Peer{network: network, random: random, list: List{Self: -1}}
+	return &Peer{network: network, id: random.Uint64(), random: random, list: List{Self: -1}, claims: map[Holder]*claim{}}
 }
 
 // Tick takes the list as it is known now, and makes the calls that are due. The list's ID and Size must never change.
@@ -68,7 +75,7 @@ func (p *Peer) Tick(now mono.Time, list List) {
 	}
 	for to := range p.remotes {
 		r := &p.remotes[to]
-		hurry := r.state == CatchingUp || p.state(now) == CatchingUp || r.calledAt < p.leaving
+		hurry := r.state == CatchingUp || p.state(now) == CatchingUp || r.calledAt < p.leaving || r.calledAt <= p.changedAt
 		if !r.calling && (hurry || now.Sub(r.calledAt) >= rollCallEvery) {
 			p.callRoll(now, to)
 		}
@@ -150,10 +157,15 @@ func (p *Peer) Answer(now mono.Time, call Call) Reply {
 		return Reply{State: OtherList}
 	}
 	p.learn(now, call.Seen)
-	reply := Reply{State: p.state(now), Seen: slices.Clone(p.seen)}
+	p.voter.keepClaims(now, call.Claims)
+	reply := Reply{State: p.state(now), Seen: slices.Clone(p.seen), Taken: p.voter.taken(now, call.Claims.Peer)}
 	switch {
+	case call.Kind == RollCall:
+		reply.Records = slices.DeleteFunc(p.voter.records(now), func(r Record) bool { return call.Claims.Bars[streamKey(r.Holder.Stream)] == 0 })
 	case call.Kind == Sync:
-		reply.Records = p.voter.records(now)
+		if reply.Records = p.voter.records(now); call.Young {
+			reply.Claims = p.voter.allClaims(now)
+		}
 	case call.Kind == Notice:
 		p.voter.keep(now, call.Record)
 	case call.Kind == Poll && reply.State == Ready:
@@ -165,8 +177,9 @@ func (p *Peer) Answer(now mono.Time, call Call) Reply {
 }
 
 // call sends a call to one voter. Both it and done run with the lock held.
-func (p *Peer) call(kind Kind, to int, record Record, done func(mono.Time, Reply)) {
-	p.network.Send(Call{Kind: kind, List: p.list.ID, To: to, Seen: slices.Clone(p.seen), Record: record}, func(now mono.Time, reply Reply) {
+func (p *Peer) call(call Call, done func(mono.Time, Reply)) {
+	call.List, call.Seen = p.list.ID, slices.Clone(p.seen)
+	p.network.Send(call, func(now mono.Time, reply Reply) {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.learn(now, reply.Seen)
@@ -175,15 +188,19 @@ func (p *Peer) call(kind Kind, to int, record Record, done func(mono.Time, Reply
 }
 
 func (p *Peer) callRoll(sentAt mono.Time, to int) {
-	r, kind, v := &p.remotes[to], RollCall, p.voter
+	r, v, call := &p.remotes[to], p.voter, Call{Kind: RollCall, To: to, Claims: p.listClaims(sentAt)}
 	if v != nil && to != p.list.Self {
-		kind = Sync
+		call.Kind, call.Young = Sync, sentAt.Sub(v.startedAt) < ClaimLapse
 	}
 	r.calledAt, r.calling = sentAt, true
-	p.call(kind, to, Record{}, func(now mono.Time, reply Reply) {
+	p.call(call, func(now mono.Time, reply Reply) {
 		r.state, r.stateAsOf, r.calling = reply.State, sentAt, false
-		if kind == Sync && reply.State >= CatchingUp {
+		if call.Kind == Sync && reply.State >= CatchingUp {
 			v.copyFrom(now, sentAt, to, reply)
+		}
+		accounted := reply.State != Silent || slices.Contains(p.list.Stopped, to)
+		if hold.While(&r.idleSince, accounted && reply.State != Ready, now); accounted {
+			p.noteAccepted(now, sentAt, to, call.Claims.Number, reply)
 		}
 	})
 }
@@ -198,7 +215,7 @@ func (p *Peer) announce(now mono.Time, holder Holder, number uint64, until mono.
 }
 
 func (p *Peer) notify(now mono.Time, to int, n notice) {
-	p.call(Notice, to, Record{n.holder, n.number, n.until.Sub(now)}, func(now mono.Time, reply Reply) {
+	p.call(Call{Kind: Notice, To: to, Record: Record{n.holder, n.number, n.until.Sub(now)}}, func(now mono.Time, reply Reply) {
 		if reply.State != Silent || now >= n.giveUpAt {
 			return
 		}
@@ -233,7 +250,7 @@ func (p *Peer) canvass(now mono.Time, kind Kind, record Record) *round {
 			awaited = 1
 		}
 		r.awaited += awaited
-		p.call(kind, to, record, func(now mono.Time, reply Reply) {
+		p.call(Call{Kind: kind, To: to, Record: record}, func(now mono.Time, reply Reply) {
 			switch r.awaited -= awaited; {
 			case reply.State != Ready:
 			case reply.Wait <= 0:

@@ -1,11 +1,12 @@
 // Package permit decides when a keyframe request is safe, so that two never reach one encoder under 2 s apart (P3).
 //
-// It keeps two invariants.
+// It keeps three invariants.
 //
 //   - A request stays open until its receipt, which is the answer to an ICE check that was sent behind it.
 //     No other request leaves until Spacing after that.
 //   - Connections that may share an encoder are asked only under a permit from a majority of the voters. A voter grants
 //     one permit for a stream at a time, and any two majorities share a voter. So the first rule holds across origins.
+//   - A connection that knows of no other is asked only under a claim, which keeps every majority from granting a permit.
 //
 // An Asker serves one sender's session. A Peer is one node's part in the voting. Neither does I/O or reads a clock.
 // journal/permits.md has the reasoning, and the alternatives that were tried.
@@ -31,10 +32,11 @@ const (
 
 // Holder names a sender's session.
 type Holder struct {
-	Stream  media.StreamID
-	Session string
-	First   string        // the sender's first session, which is this one unless it has published again with resume=
-	Age     time.Duration // of the sender at this session's offer, by its own clock
+	Stream   media.StreamID
+	Session  string
+	First    string        // the sender's first session, which is this one unless it has published again with resume=
+	Age      time.Duration // of the sender at this session's offer, by its own clock
+	Unranked bool          // it has no priority, so a newer sender replaces it
 }
 
 // succeeds reports whether h is a later session of the same sender. A sender closes the earlier
@@ -69,6 +71,8 @@ type Call struct {
 	To     int    // the voter's place in that list
 	Seen   Incarnations
 	Record Record // of a Poll, a Ballot or a Notice
+	Claims Claims // of a RollCall or a Sync
+	Young  bool   // the caller of a Sync may lack claims that were made before it started
 }
 
 // Reply answers a Call. The zero Reply stands for a call that has failed.
@@ -76,7 +80,9 @@ type Reply struct {
 	State   VoterState
 	Seen    Incarnations
 	Wait    time.Duration // until a Poll or a Ballot might be granted; zero if a Ready voter grants it
-	Records []Record      // for a Sync
+	Records []Record      // for a Sync, and those of the claimed streams for a RollCall
+	Claims  []Claims      // for a young voter's Sync
+	Taken   []uint64      // the caller's claims that are not accepted
 }
 
 // VoterState is what a voter's last reply showed.
@@ -101,6 +107,8 @@ type List struct {
 	Self int // this node's place in it, or -1
 	// Rivalled says that some node votes under another list, whose majority need not overlap ours.
 	Rivalled bool
+	// Stopped has the places of the voters that are known not to be running.
+	Stopped []int
 }
 
 // Majority returns how many voters a permit needs.

@@ -233,11 +233,15 @@ func TestDifferingListsGrantNothing(t *testing.T) {
 	})
 }
 
-func TestALoneSenderNeedsNoVotersAndWaitsForEachReceipt(t *testing.T) {
-	eachSeed(t, 100, func(w *world) {
-		w.build(3, 0)
+// Its origin reaches no other voter. But the rest are no majority, or have been seen to stop, or the encoder is its own.
+func TestALoneSenderNeedsNoMajorityAndWaitsForEachReceipt(t *testing.T) {
+	eachSeed(t, 300, func(w *world) {
+		w.build(min(2+w.seed%3, 3), 0)
 		w.nodes[0].side = 1
 		s := w.connect(w.nodes[0])
+		if s.asker.own = w.seed%3 == 2; w.seed%3 == 1 {
+			w.nodes[1].peer, w.nodes[0].list.Stopped = nil, []int{1}
+		}
 		s.lone, w.askedAt = true, w.now // its last session was asked until now
 		for range 5 {
 			hold := w.upTo([]time.Duration{time.Second, longestTrip}[w.random.IntN(2)])

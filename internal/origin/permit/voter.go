@@ -1,6 +1,7 @@
 package permit
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -17,8 +18,9 @@ type voter struct {
 	startedAt mono.Time
 	copyAfter mono.Time // only a Sync that was sent later counts towards catching up
 	entries   []*entry
-	answered  map[int]bool // the other voters that have replied since the start
-	copied    map[int]bool // those of them that were ready, and whose records it has
+	claims    map[uint64]heardClaims // by peer
+	answered  map[int]bool           // the other voters that have replied since the start
+	copied    map[int]bool           // those of them that were ready, and whose records it has
 }
 
 // entry is a Record on the voter's clock.
@@ -32,7 +34,7 @@ type entry struct {
 
 func newVoter(now mono.Time) *voter {
 	// A ballot that a predecessor granted may reach the other voters for up to a round after that.
-	return &voter{startedAt: now, copyAfter: now.Add(roundTimeout), answered: map[int]bool{}, copied: map[int]bool{}}
+	return &voter{startedAt: now, copyAfter: now.Add(roundTimeout), claims: map[uint64]heardClaims{}, answered: map[int]bool{}, copied: map[int]bool{}}
 }
 
 // ready reports whether the voter knows of every permit that was granted in its place and may still be open.
@@ -47,6 +49,9 @@ func (v *voter) ready(now mono.Time, list List, hasPredecessor bool) bool {
 func (v *voter) copyFrom(now, sentAt mono.Time, other int, reply Reply) {
 	for _, record := range reply.Records {
 		v.keep(now, record)
+	}
+	for _, list := range reply.Claims {
+		v.keepClaims(now, list)
 	}
 	v.answered[other] = true
 	if reply.State == Ready && sentAt > v.copyAfter {
@@ -93,6 +98,7 @@ func (v *voter) barred(now mono.Time, holder Holder) (wait time.Duration) {
 	if v.closedBy(holder) != mono.Never {
 		return Lapse
 	}
+	wait = v.claimed(now, holder.Stream)
 	for _, e := range v.entries {
 		if e.holder.Stream != holder.Stream || e.holder == holder {
 			continue
@@ -132,4 +138,5 @@ func (v *voter) records(now mono.Time) (records []Record) {
 // forget drops the entries that can no longer outrank a late message, or stand for a successor.
 func (v *voter) forget(now mono.Time) {
 	v.entries = slices.DeleteFunc(v.entries, func(e *entry) bool { return now.Sub(e.until) > Lapse })
+	maps.DeleteFunc(v.claims, func(_ uint64, heard heardClaims) bool { return now.Sub(heard.at) > ClaimLapse })
 }

@@ -149,7 +149,7 @@ func (w *world) resume(n *node, earlier *session) *session {
 		earlier.closed, s.firstAt = true, earlier.firstAt
 		past = signal.Past{Session: earlier.asker.holder.First, Age: w.now.Sub(s.firstAt)}
 	}
-	s.asker = n.peer.NewAsker(media.StreamID{Broadcast: "cup", Stream: "game"}, past)
+	s.asker = n.peer.NewAsker(media.StreamID{Broadcast: "cup", Stream: "game"}, past, signal.Rank{StandsBy: true})
 	s.asker.Name(fmt.Sprint("session-", len(w.sessions)))
 	w.sessions = append(w.sessions, s)
 	return s

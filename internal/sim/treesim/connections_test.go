@@ -88,7 +88,6 @@ func (w *world) connectionFault(connections []*sender, length time.Duration) (he
 			do(role)
 		}
 	}
-	split := func() { w.splitUntil = max(w.splitUntil, w.now.Add(length+recovery)) }
 	switch w.random.IntN(9) {
 	case 0:
 		log.Info("kill", "node", h.Name)
@@ -108,11 +107,9 @@ func (w *world) connectionFault(connections []*sender, length time.Duration) (he
 	case 2:
 		cut := pick(w, []link.Direction{link.Up, link.Down, link.Both})
 		log.Info("isolate", "node", h.Name, "direction", cut)
-		split()
 		each(func(h *host) { w.impairAll(h, link.Settings{Cut: cut}) })
 		return func() { each(func(h *host) { w.impairAll(h, link.Settings{}) }) }
 	case 3:
-		split()
 		return w.partition()
 	case 4:
 		return w.delayOneWay(h)

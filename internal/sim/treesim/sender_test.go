@@ -95,8 +95,6 @@ type sender struct {
 	holds bool          // its path holds them, until release
 	held  []func()
 
-	askedAsLone bool // its last request needed no permit
-
 	queue     []instant
 	number    uint32
 	published int
@@ -109,7 +107,6 @@ type sender struct {
 type encoder struct {
 	keyAt    [media.MaxLayers]mono.Time // when each layer's next keyframe is due; zero is at once
 	askedAt  mono.Time
-	askedBy  *sender
 	requests int
 
 	still  bool // every second keyframe of a layer looks the same, as x264's of a still picture do
@@ -211,7 +208,6 @@ func (s *sender) askForKeyframes(c *session, orders election.Orders) {
 	c.gate.OffAir = orders.State != signal.OnAir
 	due := c.gate.Due(now, keyframe.Layers(orders.Wanted)|^c.chained)
 	if c.gate.VideoAt() != 0 && c.asker.Step(now, &c.down, due != 0 && orders.MayAsk && !orders.Silent, orders.Shared) {
-		s.askedAsLone = !orders.Shared && !s.rank.StandsBy
 		c.down.send(s.ask)
 		c.gate.Sent(now, due, c.asker.Sent(now, &c.down))
 	}
@@ -224,10 +220,8 @@ func (s *sender) ask() {
 	}
 	w := s.world
 	w.log(s.stream.Stream).Info("asked for a keyframe", "origin", s.session.origin.Name)
-	// The manual requires priorities on all of an encoder's connections, since a split can keep one without from hearing of the others.
-	unranked := w.now < w.splitUntil && s.askedBy != nil && s.askedBy != s && (s.askedAsLone || s.askedBy.askedAsLone)
-	w.requireSafety(w.now.Sub(s.askedAt) >= 2*time.Second || unranked, "%s got two keyframe requests within %v", s.stream, w.now.Sub(s.askedAt))
-	s.askedAt, s.askedBy = w.now, s
+	w.requireSafety(w.now.Sub(s.askedAt) >= 2*time.Second, "%s got two keyframe requests within %v", s.stream, w.now.Sub(s.askedAt))
+	s.askedAt = w.now
 	if s.requests++; !s.deaf && s.slow == 0 {
 		clear(s.keyAt[:])
 	} else if !s.deaf {
@@ -251,7 +245,7 @@ func (s *sender) publish() {
 		}
 		w.log(s.stream.Stream).Info("publishing", "origin", origin.Name)
 		s.session = &session{origin: origin, node: origin.node, publication: p, answeredAt: w.now, reportedAt: w.now}
-		s.session.asker, s.session.down = origin.permits.NewAsker(s.stream, past), wayDown{sender: s, session: s.session}
+		s.session.asker, s.session.down = origin.permits.NewAsker(s.stream, past, s.rank), wayDown{sender: s, session: s.session}
 		s.session.asker.Name(fmt.Sprint(w.posted))
 		if !s.approach(s.session) {
 			clear(s.keyAt[:])

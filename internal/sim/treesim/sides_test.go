@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/lab/link"
 )
@@ -18,7 +17,6 @@ func (w *world) separate() {
 			}
 		}
 	}
-	w.splitUntil = mono.Never
 	w.origins[int(w.seed)%len(w.origins)].skew = time.Duration(25+w.random.IntN(50)) * stockEncoder.interval
 }
 

@@ -54,13 +54,12 @@ type world struct {
 	delay                  func(a, b *host) time.Duration
 	lastLink               hop.LinkID
 
-	selective       bool      // nodes take only what they want, however few the streams
-	maxStreams      int       // the fleet's limit, if it is lowered
-	maxRecords      int       // likewise
-	streamsPerTrunk int       // likewise
-	unwatched       bool      // edges want only what their viewers watch. Otherwise each wants every sender's stream
-	randomElections bool      // each node draws its own, so only P1 to P3 are judged
-	splitUntil      mono.Time // until then no edge may be hearing two origins
+	selective       bool // nodes take only what they want, however few the streams
+	maxStreams      int  // the fleet's limit, if it is lowered
+	maxRecords      int  // likewise
+	streamsPerTrunk int  // likewise
+	unwatched       bool // edges want only what their viewers watch. Otherwise each wants every sender's stream
+	randomElections bool // each node draws its own, so only P1 to P3 are judged
 
 	digest  uint32 // of every message and its time, with -digests
 	failure error
