@@ -162,6 +162,16 @@ func (w *world) door(s *server) string {
 	return "http://" + s.at(httpPort)
 }
 
+// serverBehind returns the server whose front door a URL names, or nil.
+func (w *world) serverBehind(url string) *server {
+	for _, s := range w.servers() {
+		if strings.HasPrefix(url, w.door(s)+"/") {
+			return s
+		}
+	}
+	return nil
+}
+
 // doors returns the servers' front doors in a random order, as a name with many addresses would.
 func (w *world) doors(servers []*server) (doors []string) {
 	for _, i := range w.random.Perm(len(servers)) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -27,6 +28,7 @@ var knownIssues = map[string]knownIssue{
 	"movers-overflow-the-path":         {"collapse-movers", `a gap over 1s`, 1, 100},
 	"movers-overfill-an-unknown-path":  {"cold-movers", `and then sent away`, 1, 5},
 	"a-brief-narrowing-darkens-a-few":  {"narrows-briefly", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
+	"a-limit-outlasts-its-cause":       {"narrows-briefly", `P4: told "measuring"`, 1, 10},
 	"a-limit-lasts-over-10-seconds":    {"narrows-briefly", `still refused 10 s after`, 1, 300},
 	"a-sudden-kickoff-is-refused":      {"sudden-kickoff", `P4: told "measuring"`, 1, 20},
 	"a-shaped-path-overflows-again":    {"long-token-bucket", `still seated and sent away`, 1, 10},
@@ -40,6 +42,37 @@ var knownIssues = map[string]knownIssue{
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
 	"a-migrant-misses-a-keyframe":      {"twin-leaves", `a gap over 3s`, 109, 300},
 	"a-flood-of-senders-delays-others": {"origin-overflows", `P6: over 1 s behind live|a gap over 1s`, 26, 1500},
+}
+
+const (
+	longGap     = `P5 or P6: a long gap`
+	lateStart   = `P4: neither a picture nor a reason`
+	lateRestart = lateStart + ` in 3 s of asking again`
+	refusedMove = `P5: refused in a failover`
+)
+
+// sideEffects are the other failures that a schedule's known issues bring with them. It may have no further ones.
+var sideEffects = map[string]string{
+	"a-deep-queue-keeps-collapsing":       longGap + `|told "measuring"`,
+	"a-fourth-crash-with-an-idle-line":    longGap,
+	"a-passive-client-connects-too-soon":  lateStart,
+	"a-sender-restarts-as-an-edge-dies":   longGap,
+	"a-stuttering-edge-holds-its-joiners": lateStart + `|neither video nor word`,
+	"backup-fails-in-its-takeover":        longGap,
+	"cold-movers":                         longGap + "|" + refusedMove + `|told "(measuring|busy)"`,
+	"collapse-movers":                     longGap + "|" + refusedMove,
+	"collapse-requests":                   longGap + "|" + lateStart,
+	"crowd-waits-for-another":             `told "busy"`,
+	"newest-grow-thick":                   `told "(full|busy)"`,
+	"sudden-kickoff":                      `told "busy"`,
+	"thin-beside-thick":                   `told "(full|busy)"`,
+	"zones-farthest-is-lost":              longGap + "|" + lateStart,
+	"zones-stock-clients":                 longGap,
+}
+
+// standingFailures are known issues that a schedule shows in most of its own seeds. Every other check must hold in them.
+var standingFailures = map[string]string{
+	"zones-full-at-home": lateRestart,
 }
 
 func TestKnownIssues(t *testing.T) {
@@ -77,6 +110,36 @@ func TestEveryScheduleHasSeedsOrAKnownIssue(t *testing.T) {
 			t.Errorf("CI never runs %s", name)
 		}
 	}
+}
+
+// A schedule that runs only for its known issues must fail in no other way.
+func TestKnownIssuesHideNoOtherFailure(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	reasons := map[string][]string{}
+	for _, issue := range knownIssues {
+		if schedules[issue.schedule].seeds == 0 {
+			reasons[issue.schedule] = append(reasons[issue.schedule], issue.reason)
+		}
+	}
+	for schedule, known := range reasons {
+		if effects, ok := sideEffects[schedule]; ok {
+			known = append(known, effects)
+		}
+		for seed := range uint64(cmp.Or(*seeds, 3)) {
+			t.Run(fmt.Sprint(schedule, "/", seed+1), func(t *testing.T) {
+				t.Parallel()
+				if output, _ := run(t, schedule, seed+1, false); besides(output, known...) != "" {
+					t.Error(besides(output, known...))
+				}
+			})
+		}
+	}
+}
+
+// besides returns the failures of a run that match none of the reasons.
+func besides(output string, reasons ...string) string {
+	return regexp.MustCompile(`(?m)^.*(`+strings.Join(reasons, "|")+`).*\n`).ReplaceAllString(output, "")
 }
 
 // runSeeds returns the outputs of a schedule's first seeds, which it runs in parallel.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -24,14 +26,14 @@ func init() {
 type lastMile struct {
 	viewer   *watcher
 	up, down link.Model
-	lostAt   time.Duration // the latest packet on its way to the viewer
+	lostAt   time.Duration // the latest repair on its way to the viewer
 }
 
 func (v *watcher) behind(settings link.Settings) *lastMile {
 	seed := v.world.random.Uint64()
 	m := &lastMile{viewer: v, up: link.NewModel(settings, link.Up, seed), down: link.NewModel(settings, link.Down, seed)}
 	v.bearsOut = func(reason string) bool {
-		return reason == dial.PacketLoss && m.lostAt != 0 && now()-m.lostAt < longestStall+freeze
+		return reason == dial.PacketLoss && m.lostAt != 0 && len(v.framesIn(since(m.lostAt))) == 0
 	}
 	v.wire = func(open func(dial.Receiver) dial.Wire, receiver dial.Receiver) dial.Wire {
 		w := &modelledWire{mile: m, receiver: receiver}
@@ -50,9 +52,16 @@ func (m *lastMile) carry(way *link.Model, datagram []byte, deliver func(mono.Tim
 	if arrival, copies := way.Send(mono.Now(), len(datagram)); copies > 0 {
 		kept := bytes.Clone(datagram)
 		m.viewer.world.network.At(arrival, func() { m.viewer.do(func(now mono.Time) { deliver(now, kept) }) })
-	} else if way == &m.down {
+	} else if way == &m.down && m.isRepair(datagram) {
 		m.lostAt = now()
 	}
+}
+
+// isRepair reports whether a datagram is a retransmission of video. SRTP leaves the header readable, and a probe is padding.
+func (m *lastMile) isRepair(datagram []byte) bool {
+	var header rtp.Header
+	_, err := header.Unmarshal(datagram)
+	return err == nil && !header.Padding && header.SSRC == m.viewer.answer.Lines[0].Source.RTX
 }
 
 type modelledWire struct {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/overload"
 )
 
@@ -29,20 +30,72 @@ func (w *world) checkPromises() {
 		wait := span{v.came, v.came + startWithin}
 		return wait.to < min(v.left, now()) && len(v.framesIn(wait)) == 0 && !v.toldWhyIn(wait) && !w.feedFailedIn(wait) && !w.knewItsEdgeFailedIn(v, wait)
 	})
+	w.expect(w.viewers, 0, "P4: neither a picture nor a reason in 3 s of asking again", func(v *watcher) bool {
+		wait := span{v.came, min(v.left, now())}
+		if len(v.frames) > 0 {
+			wait.to = v.frames[0].at
+		}
+		return v.toldWhyIn(span{v.came, v.came + startWithin}) && !w.reasonsCover(v, wait, v.came+startWithin, w.stopsTheClock)
+	})
 	w.checkReasons()
 	w.expect(w.viewers, 0, "P5 or P6: a long gap without a reason", func(v *watcher) bool {
 		for gap := range v.gaps() {
 			if gap.length() <= longestStall {
 				continue
 			}
-			due := w.resumeBy(v, gap)
-			if gap.to > due && !v.toldWhyIn(span{gap.from, due}) {
+			if !w.reasonsCover(v, gap, w.resumeBy(v, gap), w.stopsTheClock) {
+				return true
+			}
+		}
+		return false
+	})
+	w.expect(w.viewers, 0, "P5: refused in a failover although there was room", func(v *watcher) bool {
+		for gap := range v.gaps() {
+			if gap.length() <= longestStall || !w.failedIn(w.edge(v.edgeAt(gap.from)), span{gap.from - freeze, gap.from + freeze}) {
+				continue
+			}
+			if due := w.resumeBy(v, gap); w.reasonsCover(v, gap, due, w.stopsTheClock) && !w.reasonsCover(v, gap, due, w.excusesAFailover) {
 				return true
 			}
 		}
 		return false
 	})
 	w.expect(w.viewers, 0, "P6: over 1 s behind live", w.drifts)
+}
+
+// reasonsCover reports whether a wait ended when it was due. Each reason that counts, and comes in time, puts that off until 3 s
+// after the viewer's next offer. So a refusal explains the wait that it asks for, and no more.
+func (w *world) reasonsCover(v *watcher, wait span, due time.Duration, counts func(setback) bool) bool {
+	first := due
+	for _, s := range v.setbacks {
+		if due >= wait.to || s.at > due {
+			break
+		}
+		if s.at < wait.from || s.reason == "" || !counts(s) {
+			continue
+		}
+		if s.door == nil {
+			return true // a client gives its own reason once for each wait
+		}
+		if next, _ := slices.BinarySearch(v.offers, s.at); next < len(v.offers) {
+			due = max(due, v.offers[next]+startWithin)
+		} else if !slices.ContainsFunc(v.sessions, func(seat session) bool { return seat.granted >= s.at }) {
+			return true // it has not asked again, and no other offer was under way
+		}
+	}
+	last := span{due - startWithin, due}
+	return wait.to <= due || due > first && (w.feedFailedIn(last) || w.knewItsEdgeFailedIn(v, last))
+}
+
+// stopsTheClock reports whether a reason is about the fleet. A door that has no time leaves the viewer free to ask another.
+func (w *world) stopsTheClock(s setback) bool {
+	return s.reason != string(signal.Busy) || s.limit != "" || !w.hadRoom(s.at, w.wasFullUnmeasured)
+}
+
+// excusesAFailover reports whether a viewer whose edge has failed could not have been served when it was refused.
+func (w *world) excusesAFailover(s setback) bool {
+	return s.door == nil || w.feedFailedIn(span{s.at - evidenceBefore, s.at}) ||
+		!slices.ContainsFunc(w.edges, func(edge *server) bool { return !w.wasUsedUp(edge, s.at) })
 }
 
 // knewItsEdgeFailedIn reports whether a viewer said "no-connection" in a span, while the edge of its last session was under a fault

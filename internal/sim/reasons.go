@@ -10,30 +10,28 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 )
 
-const (
-	// remeasureWithin is how long an edge may take to find that its path has widened again.
-	remeasureWithin = 10 * time.Second
-	// A refusal is compared with what the machines measured from so long before it, to so long after.
-	evidenceBefore, evidenceAfter = 4 * time.Second, 2 * time.Second
-)
+// A refusal is compared with what the machines measured from so long before it, to so long after.
+const evidenceBefore, evidenceAfter = 4 * time.Second, 2 * time.Second
 
 // checkReasons holds the refusals for want of room or time to what the machines measured.
 func (w *world) checkReasons() {
+	wasNarrow := func(s setback) bool { return w.narrowed.holds(s.at) }
 	for _, check := range []struct {
 		reason   signal.Reason
-		borneOut func(at time.Duration) bool
+		borneOut func(setback) bool
 	}{
-		{signal.Full, w.narrowed.holds},
-		{signal.Measuring, w.pathHadNarrowed},
+		{signal.Full, wasNarrow},
+		{signal.Measuring, wasNarrow},
 		{signal.Busy, w.wasBusy},
 	} {
 		w.expect(w.viewers, 0, fmt.Sprintf("P4: told %q although there was room", check.reason), func(v *watcher) bool {
 			return slices.ContainsFunc(v.setbacks, func(s setback) bool {
-				return s.reason == string(check.reason) && w.hadRoom(s.at, w.wasFullUnmeasured) && !check.borneOut(s.at)
+				return s.reason == string(check.reason) && w.hadRoom(s.at, w.wasFullUnmeasured) && !check.borneOut(s)
 			})
 		})
 	}
 	w.checkQueues()
+	w.checkTurns()
 }
 
 // checkQueues accepts "queued" only while an edge admits at its declared rate, and so does every other that has room.
@@ -87,18 +85,50 @@ func (w *world) wasUsedUp(edge *server, at time.Duration) bool {
 	})
 }
 
-func (w *world) pathHadNarrowed(at time.Duration) bool {
-	return w.narrowed.length() > 0 && span{w.narrowed.from, w.narrowed.to + remeasureWithin}.holds(at)
+// wasBusy reports whether "busy" was true although an edge had room. With a limit, offers that never connect must have held seats
+// at every such edge. Without one, it says only that the door had no time.
+func (w *world) wasBusy(s setback) bool {
+	if s.limit == "" {
+		return w.doorWasKept(s)
+	}
+	lately := span{s.at - evidenceBefore, s.at + freeze}
+	return !w.hadRoom(s.at, func(edge *server, at time.Duration) bool {
+		return w.wasFullUnmeasured(edge, at) || slices.ContainsFunc(w.viewers, func(v *watcher) bool {
+			return slices.ContainsFunc(v.unused, func(seat session) bool { return seat.edge == edge.name && lately.holds(seat.granted) })
+		})
+	})
 }
 
-// wasBusy reports whether, around a time, an edge's core was 90% used or its path three quarters, a node kept a door waiting
-// because of a fault, or seats were reserved for offers that never connect.
-func (w *world) wasBusy(at time.Duration) bool {
-	around := span{at - evidenceBefore, at + evidenceAfter}
-	loaded := func(s second) bool {
-		return around.holds(s.at) && slices.ContainsFunc(s.edges, func(e edgeSecond) bool { return e.busy > 0.9 || max(e.bits, e.packets) > 0.75 || e.statedBits > 0.75 })
-	}
-	return slices.ContainsFunc(w.seconds, loaded) ||
-		slices.ContainsFunc(w.faults, func(f fault) bool { return span{around.from, at}.overlaps(span{f.from, f.until}) }) ||
-		slices.ContainsFunc(w.viewers, func(v *watcher) bool { return v.mute && v.offersIn(span{around.from, at}) > 0 })
+// doorWasKept reports whether, while a door had an offer, its own node was used up or under a fault, or the offer waited for a node that was.
+func (w *world) doorWasKept(s setback) bool {
+	meanwhile := span{s.asked, s.at}
+	return slices.ContainsFunc(w.servers(), func(node *server) bool {
+		return (node == s.door || meanwhile.length() >= time.Second) &&
+			(w.failedIn(node, meanwhile) || slices.Contains(w.edges, node) && w.wasUsedUp(node, s.at))
+	})
+}
+
+// checkTurns bounds what a queue explains. Nobody is still "queued" once the edges, at their declared rate, could have admitted
+// all who were waiting when it was first told so. It may have been told to stay away for longestTurn beyond that.
+func (w *world) checkTurns() {
+	const longestTurn = 6 * time.Second * 5 / 4
+	w.expect(w.viewers, 0, `P4: still "queued" after its turn`, func(v *watcher) bool {
+		var first time.Duration
+		for _, s := range v.setbacks {
+			if s.reason != string(signal.Queued) {
+				first = 0
+				continue
+			}
+			if first == 0 || len(v.framesIn(span{first, s.at})) > 0 {
+				first = s.at
+			}
+			if overdue := s.at - first - longestTurn; overdue > 0 {
+				ahead := w.viewers.count(func(other *watcher) bool { return span{other.came, other.left}.holds(first) && !other.watchesAt(first) })
+				if overdue.Seconds()*w.layout.declaredJoins() > float64(ahead) {
+					return true
+				}
+			}
+		}
+		return false
+	})
 }

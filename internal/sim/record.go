@@ -26,8 +26,16 @@ type record struct {
 type setback struct {
 	at     time.Duration
 	reason string        // empty unless it was told one
+	limit  string        // that the refusal names
 	wait   time.Duration // as Retry-After gave it
 	err    error
+	request
+}
+
+// request is an offer that a door refused. It is zero for any other setback.
+type request struct {
+	asked time.Duration
+	door  *server
 }
 
 type session struct {

@@ -104,7 +104,11 @@ func TestSchedules(t *testing.T) {
 			for seed := first; seed < first+uint64(count); seed++ {
 				t.Run(fmt.Sprint(seed), func(t *testing.T) {
 					t.Parallel()
-					if output, ok := run(t, name, seed, *oneSeed != 0); !ok {
+					output, ok := run(t, name, seed, *oneSeed != 0)
+					if standing, has := standingFailures[name]; has && output != "" {
+						ok = ok || besides(output, standing) == ""
+					}
+					if !ok {
 						t.Error(output)
 					} else if *oneSeed != 0 {
 						t.Log(output)

@@ -49,6 +49,7 @@ type watcher struct {
 
 	location    string        // of its latest session
 	answer      *dial.Answer  // likewise
+	answered    request       // the latest offer that has had its outcome
 	connected   time.Duration // when its latest handshake ended
 	unused      []session     // that were granted to it while it was mute
 	onWire      picture       // the last whose first packet came
@@ -167,6 +168,7 @@ func (v *watcher) Request(_ mono.Time, url, offer string, done func(mono.Time, *
 	if v.unnumbered {
 		offer = strings.ReplaceAll(offer, dial.TransportCCURI, "urn:unknown")
 	}
+	asked := now()
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), viewer.RequestTimeout)
 		defer cancel()
@@ -178,7 +180,10 @@ func (v *watcher) Request(_ mono.Time, url, offer string, done func(mono.Time, *
 			v.machine.Kill()
 			v.stop()
 		}
-		v.post(func(now mono.Time) { done(now, grant, err) })
+		v.post(func(now mono.Time) {
+			v.answered = request{asked, v.world.serverBehind(url)}
+			done(now, grant, err)
+		})
 	}()
 }
 
@@ -251,7 +256,10 @@ func (v *watcher) checkOrder(got, last picture, where string) {
 func (v *watcher) Failed(_ mono.Time, err error) {
 	s := setback{at: now(), err: err}
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok && (refusal.Status != 0 || refusal.Reason == dial.DoorBusy && v.world.doorsAreSwamped()) {
-		s.reason, s.wait = refusal.Reason, refusal.RetryAfter
+		s.reason, s.limit, s.wait = refusal.Reason, refusal.Limit, refusal.RetryAfter
+		if refusal.Status != 0 {
+			s.request = v.answered
+		}
 	}
 	if refusal, ok := errors.AsType[*dial.RefusedError](err); ok && v.bearsOut != nil && v.bearsOut(refusal.Reason) {
 		s.reason = refusal.Reason

@@ -50,7 +50,7 @@ type world struct {
 	configure func(*server, *node.Config)
 
 	faults   []fault
-	narrowed span // when a "full" may have come from a path narrower than the layout's. Unlike a fault, it excuses nothing else
+	narrowed span // when a "full" or "measuring" may have come from a path narrower than the layout's. Unlike a fault, it excuses nothing else
 	seconds  []second
 	failures []string
 	examples audience // of the failures

@@ -25,6 +25,7 @@ func init() {
 	schedules["zones-farthest-is-lost"] = schedule{zoneIsLost(300 * time.Millisecond), 0}
 	knownIssues["a-join-across-600-ms-is-too-slow"] = knownIssue{"zones-farthest-is-lost", `a gap over 5s`, 1, 20}
 	schedules["zones-full-at-home"] = schedule{zoneIsFull, 1}
+	knownIssues["a-refusal-hides-a-far-start"] = knownIssue{"zones-full-at-home", lateRestart, 1, 5}
 	schedules["zones-stock-clients"] = schedule{zoneOfStockClientsIsLost, 0}
 	knownIssues["a-lost-zone-is-not-covered"] = knownIssue{"zones-stock-clients", `a gap over 5s`, 1, 3}
 }
@@ -149,7 +150,7 @@ func (w *world) expectStarts(newcomers audience, home int) {
 func TestALostZoneAt600MillisecondsCostsOnlyTime(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	known := regexp.MustCompile(`(?m)^(a gap over 5s|P5 or P6: a long gap without a reason: [1-6] of|P4: neither a picture nor a reason in 3 s: 1 of).*\n`)
+	known := regexp.MustCompile(`(?m)^(a gap over 5s|P5 or P6: a long gap without a reason: [1-6] of|P4: neither a picture nor a reason in 3 s( of asking again)?: 1 of).*\n`)
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			t.Parallel()

@@ -67,7 +67,7 @@ func (t *trial) roomFrom(deadEdge string, w wait) record.Millis {
 	for at := (w.from/record.Second + 1) * record.Second; at <= min(w.stall.To, w.from+w.limit); at += record.Second {
 		room, known := t.roomAnswers[roomQuestion{deadEdge, at}]
 		if !known {
-			d := demand{record.Span{From: at - record.Second, To: at}, true, lowestLayers, t.fleet.Reach[deadEdge]}
+			d := demand{Span: record.Span{From: at - record.Second, To: at}, moving: true, limit: lowestLayers, reach: t.fleet.Reach[deadEdge]}
 			room = t.hasRoom(d, func(string) bool { return false })
 			t.roomAnswers[roomQuestion{deadEdge, at}] = room
 		}

@@ -251,7 +251,8 @@ func TestMeasuringAndBusyCountOnlyIfTheLabMeasuredTheirCause(t *testing.T) {
 	}
 	runTrials(t, []trial{
 		{name: "measuring, with the path full", serve: told("measuring", fullUntil(20))},
-		{name: "measuring, 8 s after it was", serve: told("measuring", fullUntil(7))},
+		{name: "measuring, 2 s after it was", serve: told("measuring", fullUntil(13))},
+		{name: "measuring, 8 s after it was", serve: told("measuring", fullUntil(7)), broken: "P4"},
 		{name: "measuring, 12 s after it was", serve: told("measuring", fullUntil(3)), broken: "P4"},
 		{name: "full, 8 s after it was", serve: told("full", fullUntil(7)), broken: "P4"},
 		{name: "measuring, as the audience grows by half", serve: told("measuring", grows)},
@@ -285,5 +286,41 @@ func TestQueuedIsTrueOnlyWhileEveryEdgeWithRoomAdmitsAtItsDeclaredRate(t *testin
 			}
 			admitting(20, 20, 0)(w)
 		}},
+	})
+}
+
+func TestBadViewersExplainBusyOnlyForTheSeatsThatTheyCanHold(t *testing.T) {
+	beside := func(bad int) func(*world) {
+		return func(w *world) {
+			w.crowded(30)
+			w.faults = []record.Fault{{Span: span(100, 200), Effect: record.BadViewers, Viewers: bad}}
+			w.refuse("edge-1", "busy", 0)
+		}
+	}
+	runTrials(t, []trial{
+		{name: "ten, and 30 seats are free", serve: beside(10)},
+		{name: "two", serve: beside(2), broken: "P4", evidence: "there was room"},
+	})
+}
+
+func TestAQueueExplainsOnlyTheWaitForThoseAhead(t *testing.T) {
+	overtakenUntil := func(last int) func(*world) {
+		return func(w *world) {
+			w.fleet = check.Fleet{Edges: 1, Seats: 1000, JoinRate: 10}
+			delete(w.thresholds, "clean")
+			for at := range 280 {
+				w.stay("edge-1", at, at+2)
+			}
+			g := w.join(50, check.Profile{})
+			for at := 50; at <= last; at += 20 {
+				g.Asking(when(at))
+				g.Refused(when(at), check.Request{At: when(at)}, "queued", "")
+			}
+			g.Leave(when(last+1), 0, 0)
+		}
+	}
+	runTrials(t, []trial{
+		{name: "for 8 s", serve: overtakenUntil(130)},
+		{name: "for 16 s", serve: overtakenUntil(210), broken: "P4", evidence: "could have been served"},
 	})
 }

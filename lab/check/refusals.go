@@ -58,11 +58,15 @@ func (t *trial) rebuttal(v *record.Viewer, session int, r record.Refusal) string
 			if !slices.ContainsFunc(slices.Collect(maps.Keys(t.holdings.admissions)), func(edge string) bool { return t.admittingAt(edge, d.lately()) }) {
 				return "no edge admitted viewers at its declared rate"
 			}
+			if d.To > t.turnOf(v.Sessions[session]) {
+				return "the queue that it had met could have been served by then"
+			}
 		case "busy":
 			if d.limit == "joins" { // they are held back by the path as well as by the processor
 				d.limit = queued
 			}
-			if d.limit = cmp.Or(d.limit, "processor"); t.hasRoom(d, func(string) bool { return false }) && !t.wasBusy(t.nodeBehind(r.Door), d) {
+			d.limit, d.reserved = cmp.Or(d.limit, "processor"), t.heldByBadViewers(d.Span)
+			if door := t.nodeBehind(r.Door); t.hasRoom(d, func(string) bool { return false }) && (door == "" || !t.saturated(door, d.lately())) {
 				return "there was room, and the door had time"
 			}
 		case "unfed", "draining":
@@ -76,9 +80,29 @@ func (t *trial) rebuttal(v *record.Viewer, session int, r record.Refusal) string
 	return ""
 }
 
-// wasBusy reports whether a door's cores were saturated around a request, or misbehaving viewers may have reserved the free seats.
-func (t *trial) wasBusy(door string, d demand) bool {
-	return door != "" && t.saturated(door, d.lately()) || t.faultDuring(d.Widen(abandoned, 0), record.BadViewers)
+// heldByBadViewers returns how many seats misbehaving viewers, who are not in the record, may have held during a span.
+// One that never connects asks again within P4's limit, and each of its seats is kept until it counts as abandoned.
+func (t *trial) heldByBadViewers(span record.Span) (seats int64) {
+	for _, f := range t.Faults {
+		if f.Effect == record.BadViewers && f.Overlaps(span.Widen(abandoned, 0)) {
+			seats += int64(f.Viewers) * int64(abandoned/firstFrameLimit+1)
+		}
+	}
+	return seats
+}
+
+// turnOf returns the last moment at which a search may hear "queued". By then one edge, at its declared rate, could have admitted
+// all who were asking when it first heard so, and it has come back from the longest wait that a door asks for.
+func (t *trial) turnOf(s record.Session) record.Millis {
+	const longestWait = 6 * record.Second * 5 / 4
+	first := s.Refusals[slices.IndexFunc(s.Refusals, func(r record.Refusal) bool { return r.Reason == queued })].From
+	for _, r := range s.Refusals {
+		if r.Reason != queued { // the queue did not move meanwhile
+			first = max(first, r.To+longestWait)
+		}
+	}
+	ahead := t.holdings.asking.peak(record.Span{From: first, To: first})
+	return first + longestWait + record.Millis(float64(ahead)/t.declaredRate()*float64(record.Second))
 }
 
 // demands returns the request behind a refusal, or those at both ends of a run.
@@ -86,7 +110,7 @@ func (t *trial) demands(v *record.Viewer, session int, r record.Refusal) (ends [
 	// A mover is a viewer that has played. One whose first session came to nothing is still a newcomer.
 	moving := slices.ContainsFunc(v.Lines, func(l record.Line) bool { return !l.Start.Open && l.Start.To <= v.Sessions[session].Asked })
 	for _, at := range slices.Compact([]record.Millis{r.From, r.To}) {
-		ends = append(ends, demand{record.Span{From: at - r.Took, To: at}, moving, r.Limit, t.fleet.Reach[t.nodeBehind(r.Door)]})
+		ends = append(ends, demand{Span: record.Span{From: at - r.Took, To: at}, moving: moving, limit: r.Limit, reach: t.fleet.Reach[t.nodeBehind(r.Door)]})
 	}
 	return ends
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ type demand struct {
 	moving      bool     // it may use the seats that are kept for movers
 	limit       string   // what the refusal says has run out
 	reach       []string // the edges that the door may use; nil for all
+	reserved    int64    // seats that may be held by offers which the record does not show
 }
 
 // These are the limits of demands that were refused as "measuring" and as "queued".
@@ -72,7 +74,7 @@ func (t *trial) hasRoom(d demand, outOfReach func(edge string) bool) bool {
 			justFreed += min(seats, t.holdings.lingering[edge].peak(meanwhile)) - fullest
 		}
 	}
-	return healthy > 0 && free > t.forgiven(int64(healthy)*seats, justFreed, meanwhile)
+	return healthy > 0 && free > d.reserved+t.forgiven(int64(healthy)*seats, justFreed, meanwhile)
 }
 
 // forgiven returns how many of so many seats may have been held during a span, although nobody sat in them.
@@ -122,8 +124,8 @@ func (t *trial) exhausted(edge, limit string, span record.Span) bool {
 		return t.fullAtLowestLayers(edge, span)
 	case queued:
 		return t.admittingAt(edge, span) || t.linkFull(edge, span) || t.pathFull(edge, span) || t.saturated(edge, span)
-	case unmeasured: // its audience is growing into the unknown, or its path was full so lately that it may still be
-		return t.rushed(edge, span) || t.pathFull(edge, span.Widen(recovery-newsDelay, 0))
+	case unmeasured: // its audience is growing into the unknown, or its path is full
+		return t.rushed(edge, span) || t.pathFull(edge, span)
 	}
 	return false
 }
@@ -153,17 +155,19 @@ func (t *trial) admitting(span record.Span, at record.Millis) bool {
 // admittingAt reports whether an edge admitted viewers at its declared rate for half a second, within a second of the refusal whose span is given.
 func (t *trial) admittingAt(edge string, lately record.Span) bool {
 	const window = record.Second / 2
-	rate := float64(joinRate * max(1, t.fleet.EdgeCores))
-	if t.fleet.JoinRate > 0 {
-		rate = min(rate, t.fleet.JoinRate)
-	}
 	admissions := t.holdings.admissions[edge]
 	for first, _ := slices.BinarySearch(admissions, lately.To-2*record.Second); first < len(admissions) && admissions[first] <= lately.To-window; first++ {
-		if end, _ := slices.BinarySearch(admissions, admissions[first]+window); float64(end-first) >= rate/2 {
+		if end, _ := slices.BinarySearch(admissions, admissions[first]+window); float64(end-first) >= t.declaredRate()/2 {
 			return true
 		}
 	}
 	return false
+}
+
+// declaredRate returns how many viewers a second an edge must admit while others are queued.
+func (t *trial) declaredRate() float64 {
+	rate := float64(joinRate * max(1, t.fleet.EdgeCores))
+	return min(rate, cmp.Or(t.fleet.JoinRate, rate))
 }
 
 // pathFull reports whether one more viewer would not have fitted the edge's path, in some second of a span. Stated packets count as a stated bitrate does.

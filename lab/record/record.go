@@ -106,6 +106,8 @@ type Fault struct {
 	Effect Effect   `json:"effect"`
 	Nodes  []string `json:"nodes,omitempty"` // empty if the lab does not know which were hit
 	Count  int      `json:"count,omitempty"` // how many nodes were hit
+	// Viewers is how many misbehaving viewers it brought.
+	Viewers int `json:"viewers,omitempty"`
 	// EndsProcess says that the nodes lost their memory, which a pause or a cut leaves them.
 	EndsProcess bool `json:"ends_process,omitempty"`
 	// Stream is the one whose sender was hit; empty is all.

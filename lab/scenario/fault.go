@@ -145,6 +145,9 @@ func (f *Fault) Entry(role Role, nodes string) record.Fault {
 	if f.Do == DegradeViewers {
 		entry.Group, entry.Rate = f.Group, int(f.Link.Rate)
 	}
+	if f.Do == Misbehave {
+		entry.Viewers = f.Count
+	}
 	return entry
 }
 
