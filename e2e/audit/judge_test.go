@@ -231,7 +231,7 @@ func (j *judge) timing(v *viewer, index int, who string) {
 		case s.migratedIn(gap):
 			j.wait("P5 resume", source, gap, resumeLimit, last+silenceLimit, who)
 		default:
-			j.wait("P6 stall", source, gap, stallLimit, j.faultIn(gap).to, who)
+			j.wait("P6 stall", source, gap, stallLimit, j.causeOf(gap).to, who)
 		}
 	}
 	for _, s := range v.sessions {
@@ -253,10 +253,19 @@ func (j *judge) timing(v *viewer, index int, who string) {
 	arrive(v.sessions[len(v.sessions)-1], v.stay.to)
 }
 
+// causeOf returns the fault during which a gap began. A long one may last into the next.
+func (j *judge) causeOf(gap span) fault {
+	return j.faultIn(span{gap.from, min(gap.to, gap.from+freeze)})
+}
+
 func (j *judge) gap(source *sender, gap span, who string) {
-	f := j.faultIn(span{gap.from, min(gap.to, gap.from+freeze)}) // a long one may last into the next fault
+	f := j.causeOf(gap)
 	if !source.deaf {
 		j.measure("gap: "+f.name, gap.to-gap.from)
+	}
+	// Only a keyframe that cannot be asked for explains a gap that goes on through a later, harmless fault.
+	if later := j.faultIn(gap); later.harmless && gap.to-later.from > freeze && !source.deaf {
+		f = later
 	}
 	if f.harmless && gap.to-gap.from > freeze {
 		j.find("P7 frozen", "%s from %v to %v (%s): %s", source.stream, gap.from, gap.to, f.name, who)

@@ -86,9 +86,10 @@ type crowdRecord struct {
 }
 
 // explains reports whether the record bears out a refusal's reason. The edge is full only if its viewers fill its room.
-// It is busy, or has a queue, only while it is admitting others.
+// It has a queue only while it admits others at its declared rate. It is also busy while its last seats go to viewers who are joining.
 func (c crowdRecord) explains(refused attempt) bool {
 	const joinTime = 2 * time.Second // from an answer until its viewer has caught up with live
+	const declaredJoins = 5          // in that time, at 0.5 a second for each of its 5 Mbit/s
 	seated, joining := 0, 0
 	for _, v := range c.viewers {
 		for _, s := range v.sessions {
@@ -103,8 +104,10 @@ func (c crowdRecord) explains(refused attempt) bool {
 	switch refused.reason() {
 	case "full":
 		return seated >= c.room
-	case "busy", "queued":
-		return joining > 0
+	case "queued":
+		return joining >= declaredJoins
+	case "busy":
+		return joining >= declaredJoins || joining > 0 && seated >= c.room
 	}
 	return false
 }

@@ -13,11 +13,11 @@ import (
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
-// The relay's core suddenly becomes so slow that only some of its 24 edges fit.
+// The relay's core suddenly becomes so slow that only some of its 40 edges fit.
 func TestARelayWithoutProcessorTimeKeepsMostOfItsPeak(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	for _, fit := range []int{22, 16, 8} {
+	for _, fit := range []int{36, 28, 20, 10} {
 		t.Run(fmt.Sprint(fit, " fit"), func(t *testing.T) {
 			t.Parallel()
 			virtual.Test(t, func(t *testing.T) {
@@ -28,7 +28,7 @@ func TestARelayWithoutProcessorTimeKeepsMostOfItsPeak(t *testing.T) {
 				relay := start(t, Config{Name: "relay", Tier: Relay, Host: host.Host{Simulated: machine}, Listen: netip.MustParseAddrPort("192.0.2.2:1")}, origin)
 				var sent atomic.Int64
 				publishAll(t, origin, 2, 0.2, &sent)
-				edges := make([]*checker, 24)
+				edges := make([]*checker, 40)
 				for i := range edges {
 					edges[i] = newChecker()
 					start(t, Config{Name: fmt.Sprint("edge-", i), Tier: Edge, Host: rest, Sink: edges[i]}, relay)
@@ -39,7 +39,7 @@ func TestARelayWithoutProcessorTimeKeepsMostOfItsPeak(t *testing.T) {
 				bytesEach := float64(relay.SocketStats().Bytes-before) / 2 / float64(len(edges))
 				machine.SetCosts(simnet.Costs{Kilobyte: time.Duration(1000 / (bytesEach * float64(fit)) * float64(time.Second))})
 				time.Sleep(5 * time.Second)
-				if clean, _ := cleanEdges(edges, &sent, 8*time.Second); len(clean) < fit*7/10 {
+				if clean, _ := cleanEdges(edges, &sent, 12*time.Second); len(clean) < fit*7/10 {
 					t.Errorf("%d edges stayed clean", len(clean))
 				}
 				if clean, _ := cleanEdges(edges, &sent, 2*time.Second); len(clean) < fit*8/10 || len(clean) > fit*11/10 {

@@ -105,7 +105,7 @@ func countsThroughFailovers(w *world) {
 	time.Sleep(10 * time.Second)
 	// Edges look at their viewers twice a second. Each viewer of the edge that failed may have lost a round of counting, and the time that its migration took.
 	moved := crowd.count(func(v *watcher) bool { return len(v.migrations)+len(v.sessions) > 1 })
-	w.expectCounts(len(crowd), time.Duration(moved)*2*time.Second+time.Duration(len(crowd))*500*time.Millisecond)
+	w.expectCounts(len(crowd), time.Duration(moved)*2*time.Second+time.Duration(len(crowd))*200*time.Millisecond)
 	var text []byte
 	for _, edge := range w.edges {
 		for _, log := range logs[edge] {
@@ -133,7 +133,7 @@ func (w *world) expectLines(text []byte, moved int) {
 	w.expectCount("lines", logged.sessions, recorded.sessions, 0)
 	w.expectCount("sessions in its lines", float64(len(distinct)), recorded.sessions, 0)
 	w.expectCount("migrations in its lines", logged.migrations, recorded.migrations, 0)
-	w.expectCount("seconds in its lines", logged.seconds, recorded.seconds, float64(moved)+0.5*recorded.sessions)
+	w.expectCount("seconds in its lines", logged.seconds, recorded.seconds, float64(moved)+0.2*recorded.sessions)
 }
 
 // countsWhenFull overfills a lone edge.

@@ -19,7 +19,7 @@ func migratePastABookedNeighbour(w *world) {
 	w.homes = map[netip.Addr]viewerHome{}
 	w.start(l)
 	time.Sleep(3 * time.Second)
-	crowd := w.arriveIn(1, l.maxPackets/23, 8*time.Second)
+	crowd := w.arriveIn(1, l.maxPackets/20, 8*time.Second)
 	time.Sleep(between(w, 11*time.Second, 11*time.Second+groupLength))
 	own, _ := crowd.split(w.edges[0])
 	began := now()

@@ -261,9 +261,7 @@ func migrateAfterAHandshake(w *world) {
 // migrateInPairs has edges fail two at a time, as in faults/edge-twice. Sessions use up their higher places, and go on at lower ones.
 func migrateInPairs(w *world) {
 	w.startMigrating(4, func(l *layout) { l.deaf = false })
-	crowd := w.seatMixed(16)
-	w.viewers = crowd.where(func(v *watcher) bool { return !v.stock })
-	w.leave(crowd.where(isStock)) // they would be taken over more often than their indexes allow
+	w.seatMixed(16)
 	for range 3 {
 		began, order := now(), w.random.Perm(len(w.edges))
 		resumeFirst := w.pause(w.edges[order[0]])
@@ -290,10 +288,11 @@ func migrateTwiceInAGroup(w *world) {
 	time.Sleep(keyAt - lead - now())
 	w.silence(w.edge(crowd[0].edgeAt(now())))
 	time.Sleep(2 * group)
-	if lead > 100*time.Millisecond {
-		w.expectGaps(crowd, began, 3*time.Second, audioGap)
+	limit := 3 * time.Second
+	if lead <= 100*time.Millisecond {
+		limit += group // a viewer that may have had part of the keyframe waits for the next
 	}
-	w.viewers = nil // a viewer that had part of the keyframe waits for two groups
+	w.expectGaps(crowd, began, limit, audioGap)
 }
 
 func lastKeyframeAt(v *watcher) (at time.Duration) {
@@ -443,5 +442,5 @@ func migrateNoBadViewer(w *world) {
 	}
 	time.Sleep(7 * time.Second)
 	w.expect(crowd, 0, "migrated", hasMigrated)
-	w.viewers = nil // P6 does not hold on such links
+	w.viewers = crowd.where(func(v *watcher) bool { return !v.stock }) // P6 does not hold on the others' links
 }

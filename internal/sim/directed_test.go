@@ -115,7 +115,8 @@ func edgeDiesJustBeforeAKeyframe(w *world) {
 
 // senderRestartsAsAnEdgeDies has a sender with a trail publish again while its viewers migrate.
 func senderRestartsAsAnEdgeDies(w *world) {
-	w.startMigrating(3, func(l *layout) { l.statesNoTrail, l.deaf = true, false })
+	w.statesNoTrail = true
+	w.startMigrating(3, func(l *layout) { l.deaf = false })
 	crowd := w.seatMixed(6)
 	edge, began := w.edge(crowd[0].edgeAt(now())), now()
 	own, _ := crowd.split(edge)

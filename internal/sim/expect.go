@@ -22,7 +22,7 @@ func (w *world) expect(crowd audience, allowed float64, what string, does func(*
 
 // keepPicture expects that 99% of a crowd have had no longer gap than the limit during the span.
 func (w *world) keepPicture(crowd audience, during span, limit time.Duration) {
-	w.expect(crowd, 0.01, fmt.Sprintf("a gap over %v from %v", limit, during), func(v *watcher) bool { return v.longestGap(during).length() > limit })
+	w.expect(crowd, 0.01, fmt.Sprintf("a gap over %v from %v", limit, during), func(v *watcher) bool { return v.longestGap(during).length() > limit+w.skipped })
 }
 
 // keepGoodput expects the frames delivered at the end of an overload to be 90% of the most that were.

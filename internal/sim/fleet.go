@@ -37,7 +37,6 @@ type layout struct {
 	sound                  bool          // the stream has sound too
 	soundBytes             int           // of filling in each audio packet
 	senderQuery            string        // ends the sender's URL
-	statesNoTrail          bool          // the sender leaves trail= out, so the default holds
 	senderDelay            time.Duration // one way; 5 ms if zero
 	feedback               time.Duration // between a viewer's reports
 	viewerPath             simnet.Path

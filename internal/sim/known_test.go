@@ -64,6 +64,8 @@ var sideEffects = map[string]string{
 	"collapse-requests":                   longGap + "|" + lateStart,
 	"crowd-waits-for-another":             `told "busy"`,
 	"newest-grow-thick":                   `told "(full|busy)"`,
+	"no-majority-no-keyframe":             longGap,
+	"a-takeover-skips-the-default-trail":  longGap,
 	"sudden-kickoff":                      `told "busy"`,
 	"thin-beside-thick":                   `told "(full|busy)"`,
 	"zones-farthest-is-lost":              longGap + "|" + lateStart,

@@ -324,7 +324,7 @@ func migrateStranded(w *world) {
 	w.expect(crowd.where(isStock), 0, "got no STUN error 403", func(v *watcher) bool { return !refused[v.machine.Addr()] })
 	time.Sleep(2 * time.Second)
 	w.expectGaps(crowd.where(func(v *watcher) bool { return !v.stock }), began, resumeWithin, resumeWithin)
-	w.viewers = nil // P6 does not hold for stock clients once most of the fleet is gone
+	w.viewers = crowd.where(func(v *watcher) bool { return !v.stock }) // P6 does not hold for stock clients once most of the fleet is gone
 }
 
 func migrateTwoHelpersFail(w *world) {
@@ -352,7 +352,7 @@ func migrateChaos(w *world) {
 	time.Sleep(2 * time.Second)
 	w.await(crowd.where(func(v *watcher) bool { return !v.stock }), 15*time.Second, "no picture 17 s after the trouble ended")
 	w.expectGaps(crowd, 0, forever, forever)
-	w.viewers = nil // P4 to P6 set no limits for so many faults at once
+	w.viewers = crowd.where(func(v *watcher) bool { return !v.stock }) // a stock client may have lost its edge and both backups
 }
 
 func TestTheTapNoticesAReusedIndex(t *testing.T) {

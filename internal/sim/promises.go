@@ -179,7 +179,7 @@ func (w *world) resumeBy(v *watcher, gap span) time.Duration {
 			}
 		}
 	}
-	return due
+	return due + w.skipped
 }
 
 // feedFailedIn reports whether nothing could have been served at some time in the span.

@@ -103,7 +103,7 @@ type sender struct {
 func (w *world) publish(query string) *sender { return w.publishAs(mainStream, query) }
 
 func (w *world) publishAs(id media.StreamID, query string) *sender {
-	if !strings.Contains(query, "trail=") && !w.layout.statesNoTrail {
+	if !strings.Contains(query, "trail=") && !w.statesNoTrail {
 		query = cmp.Or(query, "?") + "&trail=0"
 	}
 	s := &sender{world: w, gain: 1}

@@ -16,8 +16,13 @@ func (w *world) startTwins(origins int, delay time.Duration) (primary, standby *
 
 // twinLeaves has a distant encoder lose one of its connections, in a fleet that is whole. Its movers then get their keyframes at once.
 // The origins are the voters, so that the death of one and then of an edge leaves a majority.
-func twinLeaves(w *world) {
-	primary, standby := w.startTwins(3, between(w, 200*time.Millisecond, 250*time.Millisecond))
+func twinLeaves(w *world) { w.loseATwin(3) }
+
+// twinLeavesTwoOrigins has an edge for its third voter, so those two deaths leave no majority.
+func twinLeavesTwoOrigins(w *world) { w.loseATwin(2) }
+
+func (w *world) loseATwin(origins int) {
+	primary, standby := w.startTwins(origins, between(w, 200*time.Millisecond, 250*time.Millisecond))
 	oneOf(w, standby.leave, standby.machine.Kill, func() { standby.machine.Kill(); w.kill(w.origins[1]) },
 		primary.leave, primary.machine.Kill, func() { primary.machine.Kill(); w.kill(w.origins[0]) })()
 	time.Sleep(10 * time.Second)
@@ -99,6 +104,7 @@ func randomElections(w *world) {
 func init() {
 	schedules["random-elections"] = schedule{randomElections, 40}
 	schedules["twin-leaves"] = schedule{twinLeaves, 20}
+	addKnownIssue("no-majority-no-keyframe", twinLeavesTwoOrigins, `a gap over 3s`)
 	schedules["twins-lose-their-voters"] = schedule{twinsLoseTheirVoters, 20}
 	schedules["twins-origin-fails"] = schedule{twinsOriginFails, 40}
 	schedules["twins-path-holds"] = schedule{twinsPathHolds, 20}

@@ -16,6 +16,7 @@ import (
 func init() {
 	addKnownIssue("a-busy-edge-gives-no-backups", edgeDiesAfterABusyFailover, `asked again`)
 	addKnownIssue("a-passive-client-connects-too-soon", edgeDiesAsAPassiveClientConnects, `neither video nor word`)
+	addKnownIssue("an-aborted-handshake-brings-no-video", stockClientLosesItsHandshake, `was told of the failure, but has no video`)
 	addKnownIssue("consent-lapses-at-an-interim-edge", selectedEdgeStaysAway, `no consent check was answered`)
 }
 
@@ -41,6 +42,12 @@ func edgeDiesAfterABusyFailover(w *world) {
 	w.kill(w.edges[1])
 	time.Sleep(resumeWithin)
 	w.expectNoOffers(crowd.watchingAt(began), began)
+}
+
+// stockClientLosesItsHandshake does not take the alert for a reason, since other edges had room.
+func stockClientLosesItsHandshake(w *world) {
+	edgeDiesInAHandshake(w)
+	w.expect(w.viewers, 0, "was told of the failure, but has no video", func(v *watcher) bool { return v.stock && wasAborted(v) && len(v.frames) == 0 })
 }
 
 // passiveOffers makes a client the server of its DTLS handshake.

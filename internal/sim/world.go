@@ -42,6 +42,8 @@ type world struct {
 	selective              bool                         // nodes take only the streams that they want, however few there are
 	randomElections        bool                         // each node draws its own, so only P1 to P3 are judged
 	noMigration            bool                         // every edge has --no-migration
+	statesNoTrail          bool                         // senders leave trail= out, so the default holds
+	skipped                time.Duration                // by a takeover, which every limit on a gap allows for
 	cutOff                 map[*simnet.Machine]reach
 	side                   map[netip.Addr]int // of a cut between nodes, from 1
 	homes                  map[netip.Addr]viewerHome

@@ -201,12 +201,19 @@ func (t Thresholds) Set(name, limit string) error {
 	return nil
 }
 
+// videoGapOf names the figure whose threshold an audio gap has, unless it has its own. No other figure counts the audio that a move skips.
+var videoGapOf = map[string]string{"edge_audio_gap_p99": "edge_gap_p99", "edge_audio_gap_max": "edge_gap_max", "drain_audio_gap_p99": "drain_gap_p99"}
+
 // apply returns the figures that were measured or have a threshold. A threshold with no measurement is missed.
 func (t Thresholds) apply(values map[string]float64) []Figure {
 	var figures []Figure
 	for _, f := range catalogue {
 		value, measured := values[f.Name]
 		threshold, limited := t[f.Name]
+		if video, isAudio := videoGapOf[f.Name]; isAudio && !limited {
+			threshold, limited = t[video]
+			threshold.ifMeasured = true
+		}
 		limit := threshold.Value
 		if threshold.ifMeasured && !measured {
 			continue

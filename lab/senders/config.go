@@ -22,6 +22,9 @@ type Config struct {
 	Audio     link.Rate `yaml:"audio,omitempty"`
 	Slices    int       `yaml:"slices,omitempty"` // per frame; default 1
 
+	// DefaultTrail leaves trail= out of its URLs, as a stock encoder does. Otherwise it states trail=0.
+	DefaultTrail bool `yaml:"default_trail,omitempty"`
+
 	Keyframes Keyframes `yaml:"keyframes,omitempty"`
 
 	// Cut is "chromium" (the default: even fragments) or "ffmpeg" (full fragments and a short tail).

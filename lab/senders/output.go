@@ -58,7 +58,7 @@ func (s *Sender) addCamera(options Options, phase time.Duration) (*camera, error
 
 func (s *Sender) addOutput(options Options, c *camera, origin string, priority *int, settings *link.Settings) error {
 	config := &s.config
-	endpoint, err := options.endpoint(config.Stream, origin, priority)
+	endpoint, err := options.endpoint(config, origin, priority)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (s *Sender) addOutput(options Options, c *camera, origin string, priority *
 	return nil
 }
 
-func (o Options) endpoint(stream, origin string, priority *int) (string, error) {
+func (o Options) endpoint(config *Config, origin string, priority *int) (string, error) {
 	if o.Endpoint == "" {
 		if len(o.Doors) == 0 {
 			return "", errors.New("a sender needs a front door or an endpoint")
@@ -106,7 +106,7 @@ func (o Options) endpoint(stream, origin string, priority *int) (string, error) 
 		query.Set("priority", strconv.Itoa(*priority))
 	}
 	// A synthetic picture is made as it is sent, so no other sender has it sooner.
-	if !strings.Contains(o.Endpoint, "?trail=") && !strings.Contains(o.Endpoint, "&trail=") {
+	if !config.DefaultTrail && !strings.Contains(o.Endpoint, "?trail=") && !strings.Contains(o.Endpoint, "&trail=") {
 		query.Set("trail", "0")
 	}
 	switch {
@@ -116,7 +116,7 @@ func (o Options) endpoint(stream, origin string, priority *int) (string, error) 
 	default:
 		o.Endpoint += "?" + query.Encode()
 	}
-	return strings.NewReplacer("{broadcast}", url.PathEscape(o.Broadcast), "{stream}", url.PathEscape(stream)).Replace(o.Endpoint), nil
+	return strings.NewReplacer("{broadcast}", url.PathEscape(o.Broadcast), "{stream}", url.PathEscape(config.Stream)).Replace(o.Endpoint), nil
 }
 
 func (o *output) Published(node string) {

@@ -68,7 +68,9 @@ func (w *world) connectionFaults() {
 		healed = max(healed, from+length)
 	}
 	w.run(healed)
-	w.awaitLapses()
+	if e.keyInterval > recovery { // only a request brings a keyframe
+		w.awaitLapses()
+	}
 	w.run(3 * recovery)
 
 	w.requireFlow(2*time.Second, 400*time.Millisecond)
