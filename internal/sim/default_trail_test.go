@@ -1,6 +1,10 @@
 package sim
 
-import "spillway.example/spillway/internal/control/signal"
+import (
+	"time"
+
+	"spillway.example/spillway/internal/control/signal"
+)
 
 // Most schedules' senders state trail=0. These run once more with senders that state nothing, as stock encoders do.
 func init() {

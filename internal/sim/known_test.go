@@ -62,12 +62,10 @@ var sideEffects = map[string]string{
 	"cold-movers":                         longGap + "|" + refusedMove + `|told "(measuring|busy)"`,
 	"collapse-movers":                     longGap + "|" + refusedMove,
 	"collapse-requests":                   longGap + "|" + lateStart,
-	"crowd-waits-for-another":             `told "busy"`,
-	"newest-grow-thick":                   `told "(full|busy)"`,
 	"no-majority-no-keyframe":             longGap,
 	"a-takeover-skips-the-default-trail":  longGap,
+	"squeeze-bits":                        refusedMove,
 	"sudden-kickoff":                      `told "busy"`,
-	"thin-beside-thick":                   `told "(full|busy)"`,
 	"zones-farthest-is-lost":              longGap + "|" + lateStart,
 	"zones-stock-clients":                 longGap,
 }

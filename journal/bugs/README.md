@@ -24,6 +24,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A frame comes just over 1 s late when a relay's uplink narrows](narrowed-relay-makes-a-frame-late.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
+- [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
+- [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
+- [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
@@ -102,7 +105,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
-- [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
@@ -111,6 +113,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)
 - [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)

@@ -60,3 +60,5 @@ If one backup is cut from the other edges and the edge dies within 0.3 s, that b
 **Tests.** The schedules whose names end in `handshake` and `cut-edge-answers-offers` in `sim`, `TestAnAbortedHandshakeIsAReasonOnlyIfItsEdgeDiedInIt`, and `TestStockClientsLearnThatTheirEdgeDiedInTheHandshake` with `SPILLWAY_TEST_HANDSHAKES=1`.
 
 **Review.** A model reviewer who did not write the change accepted the new reason of `a-cut-backup-aborts-a-migrated-session`, which was an expected failure before too. Of 20 seeds, 18 show the new reason and none the old.
+
+A second model reader confirmed the alert as a reason for P4. It does not give the viewer video, so `TestKnownIssues/an-aborted-handshake-brings-no-video` now expects that failure, which 40 seeds of 40 show.

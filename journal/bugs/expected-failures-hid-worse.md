@@ -2,7 +2,7 @@
 
 Ids: row 9 of the review of the checks of f187c207
 
-State: partly fixed
+State: fixed
 
 Found by: a model reviewer, on the checks
 
@@ -10,6 +10,9 @@ Found by: a model reviewer, on the checks
 
 **Fix.** `run` in `sim` fails every caller on a crash or a breach of P1 to P3, and the worker prints those first. `testkit.ExpectFailure` excuses no such failure, no panic and no data race.
 
-**What is left.** A schedule that runs only as a known issue can still break P4 to P6 in a second way unseen.
+A schedule that runs only as a known issue could still break P4 to P6 in a second way, and 15 of them did. Each such effect is now listed in `sideEffects`, and any other fails the first three seeds of that schedule.
+The worst were in `cold-movers`, where over half of the viewers are refused in a failover although there is room.
 
-**Test.** `TestOnlyTheStatedFailureIsExpected` in `internal/base/testkit`.
+**Cost.** Three more runs of each of those schedules, which take about two minutes of one core. A second failure that is rare can still go unseen, as it can in any schedule with few seeds.
+
+**Test.** `TestOnlyTheStatedFailureIsExpected` in `internal/base/testkit`, and `TestKnownIssuesHideNoOtherFailure` in `internal/sim`.

@@ -14,3 +14,5 @@ Found by: the simulation of far zones
 **Test.** `TestKnownIssues/a-join-across-600-ms-is-too-slow`. The schedules `zones-nearest-is-lost` and `zones-one-is-lost` keep P5 at 100 and 300 ms.
 `TestALostZoneAt600MillisecondsCostsOnlyTime` requires of ten seeds that all are back within 10 s, that only a newcomer who is seated in another zone starts late, by two round trips at most, and that nothing else fails.
 Most late starts came from a cold connection between door and edge, which is [fixed](../far-zones.md#cold-connections) for up to 24 edges. The schedule `zones-full-at-home` covers that.
+
+**A refusal hid late starts.** In `zones-full-at-home`, doors say `unavailable` of far edges that have room, and that one refusal used to excuse the whole wait. Counted from their next offer, 3 to 8 of the 16 newcomers still take over 3 s, in four seeds of four. `TestKnownIssues/a-refusal-hides-a-far-start` is expected to fail, and the schedule must pass every other check. No fix was tried.

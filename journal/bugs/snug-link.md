@@ -58,3 +58,5 @@ With a stream that has no bursts and links that all queue, a wrong limit rises w
 **Tests.** `TestAWrongLimitRisesThoughAllLinksHaveQueuesOfTheirOwn`, `TestALimitIsLiftedSoonAfterABriefNarrowingThoughTheRefusedKeepAsking`, `TestALimitThatIsRightIsNotLiftedForACrowd` and `TestRoomIsBack10SecondsAfterAPathHasWidened`.
 That last one first required six seeds of six, and so failed after one change in six, at the known rate of 1 in 36. Its seed 2 did at f2cc1a9. It now allows 3 of 48, which is stricter if the true rate is over 6%, and laxer below.
 It also fails if any of its seeds has a false `full`. `TestKnownIssues/a-limit-lasts-over-10-seconds` is expected to fail. A `full` during the narrowing itself is true, and is excused. The refusals in the table were counted while 4 s more were excused; without those, 89 to 126 viewers are told `full` in 12 seeds.
+
+The simulation and the lab also accepted `measuring` for 10 s after a path had been full, which hid the open part of this bug. They now accept it no longer than `full`, and `TestKnownIssues/a-limit-outlasts-its-cause` is expected to fail again.

@@ -1,0 +1,13 @@
+# A takeover on the default trail freezes video for over 3 s
+
+Ids: row 3 of the review of the checks of f187c207
+
+State: open
+
+Found by: a model reviewer, on the checks
+
+**How it shows.** Two encoders state no `trail=`, ignore requests, and have a keyframe every 2 s. When the first or its origin fails, the video freezes for over 3 s in 9 seeds of 20. The tests' senders stated `trail=0`, so none of them showed it.
+
+**Cause.** The standby may be showing pictures that viewers have seen, so the takeover skips 2.5 s and then waits for a keyframe ([trail.md](../trail.md)). No fix was tried: a shorter default repeats pictures of any encoder that is later than it.
+
+**Test.** `TestKnownIssues/a-takeover-skips-the-default-trail` is expected to fail. The schedules `default-trail-*` and the scenario `faults/standby-default-trail` must pass, and allow a takeover 5.5 s.
