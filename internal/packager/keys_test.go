@@ -9,14 +9,21 @@ import (
 )
 
 func TestAPublicPlayerKeepsItsKeyThroughARotationAndARestart(t *testing.T) {
-	if testkit.ExpectFailure(t, "the restarted packager signs with another key") {
-		return
-	}
-	running := &keys{ring: testkit.Must(secret.Parse(secret.Generate())), keepRetired: true}
+	running := &keys{ring: testkit.Must(secret.Parse(secret.Generate())), public: true}
 	name := running.currentName()
+	first := running.named(name)
 	running.ring = testkit.Must(secret.Parse(secret.Generate()))
-	restarted := &keys{ring: running.ring, keepRetired: true}
-	if !bytes.Equal(restarted.named(name), running.named(name)) {
+	restarted := &keys{ring: running.ring, public: true}
+	if !bytes.Equal(restarted.named(name), first) {
 		t.Error("the restarted packager signs with another key")
+	}
+}
+
+func TestOnlyAPublicPackagerTakesThePublicKey(t *testing.T) {
+	private := &keys{ring: testkit.Must(secret.Parse(secret.Generate()))}
+	for _, key := range append(private.all(), private.named(nameOfKey(publicKey))) {
+		if bytes.Equal(key, publicKey) {
+			t.Error("anybody can sign its addresses")
+		}
 	}
 }

@@ -83,7 +83,7 @@ func New(config Config) (p *Packager, err error) {
 	p = &Packager{
 		config: config, wake: make(chan struct{}, 1), stop: func() {},
 		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{}, peers: map[string]*peer{},
-		endings: endings{doubted: map[media.StreamID]mono.Time{}}, keys: keys{ring: config.Ring, keepRetired: config.Public},
+		endings: endings{doubted: map[media.StreamID]mono.Time{}}, keys: keys{ring: config.Ring, public: config.Public},
 	}
 	if config.Record != "" {
 		if p.recorder, err = recording.Open(config.Record, config.Log); err != nil {

@@ -1,6 +1,6 @@
 # A restart after a rotation stops a public fleet's live HLS players
 
-State: open
+State: fixed
 
 Found by: a model tester of recordings, HLS and the gateway (reel-7)
 
@@ -8,6 +8,8 @@ Found by: a model tester of recordings, HLS and the gateway (reel-7)
 
 **Cause.** Retired keys are only in memory, in `keys.seen`. So a restarted packager signs segments that the player has already seen with the new key, which changes their addresses.
 
-**What was tried.** Nothing yet. A packager would have to store those keys or get them from its peers.
+**Fix.** A public packager shows anybody its files, so its signatures need no secret. It gives new players a fixed key, and the memory of retired keys is gone. Storing those keys would have needed a disk, and asking peers fails for an only packager.
 
-**Test.** `TestAPublicPlayerKeepsItsKeyThroughARotationAndARestart`, which is expected to fail. It shows the change of key, without a player.
+**Cost.** f187c207 refuses that key, so a stock player that falls back to such a packager during an upgrade must start again.
+
+**Tests.** `TestAPublicPlayerKeepsItsKeyThroughARotationAndARestart`, which was an expected failure, and `TestOnlyAPublicPackagerTakesThePublicKey`.
