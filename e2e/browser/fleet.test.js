@@ -1,7 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { healthyFleet } from '../../web/test/fixtures.js';
-import { expectFailure } from '../../web/test/known.js';
 import { openPage } from './support/browsers.js';
 import { Cluster, LAYERS } from './support/cluster.js';
 import { ROOT, scratch } from './support/programs.js';
@@ -152,5 +151,5 @@ test('the fleet page charts the broadcast that its filter finds, and finds one t
   await page.locator('#chart', { hasText: 'derby' }).waitFor();
   await page.locator('#broadcast-filter').fill('final');
   const listed = await page.locator('#broadcasts', { hasNotText: 'derby' }).innerText();
-  expectFailure('No broadcast matches.', () => assert.match(listed, /final/));
+  assert.match(listed, /final/);
 });

@@ -1,6 +1,5 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { expectFailure } from '../../web/test/known.js';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
 import { ROOT, scratch } from './support/programs.js';
@@ -91,8 +90,8 @@ test('a replay obeys the settings of the sound, is no reconnection, and does not
   await plays(page, 'game');
   await page.evaluate('player.replay(); player.viewer.sound.muted = true; player.viewer.sound.volume = 0.5');
   assert.deepEqual(await page.evaluate('[player.recording.video.muted, player.recording.video.volume]'), [true, 0.5]);
-  const state = await page.evaluate('player.viewer.state');
-  expectFailure('reconnecting', () => assert.notEqual(state, 'reconnecting'));
+  assert.notEqual(await page.evaluate('player.viewer.state'), 'reconnecting');
+  assert.ok(await page.evaluate('player.viewer.state === player.recording.state'));
   await page.evaluate('player.recording.video.volume = 0.25; player.goLive()');
   assert.deepEqual(await page.evaluate('[player.viewer.sound.muted, player.viewer.sound.volume]'), [true, 0.25]);
   assert.equal(await page.evaluate('player.close(); player.replay(5); !!player.recording'), false);

@@ -1,6 +1,6 @@
 # The player's API took no account of a replay
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester of the pages (web-8)
 
@@ -10,6 +10,6 @@ Found by: a model tester of the pages (web-8)
 
 **Fix.** `Sound` keeps its settings in the replay's video while there is one, and refuses a volume outside 0 to 1. A closed player starts no replay.
 
-**Still open.** `viewer.state` is `reconnecting` during a replay. No fix was tried, for lack of time. It needs a new state, which sites would have to learn.
+`viewer.state` is that of the replay while there is one, so sites need learn no new state.
 
-**Test.** "a replay obeys the settings of the sound" in `e2e/browser/replay.test.js`, whose check of the state is expected to fail. `notices.test.js` checks the volume.
+**Test.** "a replay obeys the settings of the sound" in `e2e/browser/replay.test.js`. `notices.test.js` checks the volume.

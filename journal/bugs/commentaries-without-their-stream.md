@@ -1,6 +1,6 @@
 # All commentaries play at once while their stream is away
 
-State: open
+State: partly fixed
 
 Found by: a model tester of the pages (web-3)
 
@@ -8,6 +8,8 @@ Found by: a model tester of the pages (web-3)
 
 **Cause.** A door's `Commentaries` names a commentary only beside a live stream, so that a broadcast of nothing else can be played. The player follows the door's list.
 
-**Fix.** None was tried, for lack of time. The player could keep what it knows of a commentary while its stream is away. That would not help if the commentators start first.
+**Fix.** The player keeps what it knows of a commentary while the door's list cannot tell.
 
-**Test.** "commentaries stay commentaries while their stream is away" in `web/test/lineup.test.js` is expected to fail.
+**Still open.** A player that starts while only commentaries are live plays them all. Nothing tells those from a broadcast of several audio streams, which must stay playable.
+
+**Tests.** "commentaries stay commentaries while their stream is away" in `web/test/lineup.test.js`. The test after it is expected to fail.

@@ -1,6 +1,6 @@
 # The fleet page's filter of broadcasts misleads
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester of the pages (web-18)
 
@@ -10,6 +10,6 @@ Found by: a model tester of the pages (web-18)
 
 **Fix.** The chart is of the largest broadcast that matches, until another is chosen.
 
-**Still open.** A broadcast that nobody has watched has no row. No fix was tried, for lack of time.
+The table also has a row of zeros for each broadcast that is on air and has no figures.
 
-**Test.** "the fleet page charts the broadcast that its filter finds" in `e2e/browser/fleet.test.js`, whose last check is expected to fail.
+**Test.** "the fleet page charts the broadcast that its filter finds" in `e2e/browser/fleet.test.js`.

@@ -30,5 +30,12 @@ test('commentaries stay commentaries while their stream is away', async (t) => {
   await lineup.look(0);
   assert.equal(lineup.shown.join(), 'game');
   await lineup.look(0);
-  expectFailure('game,game.es,game.fr', () => assert.equal(lineup.shown.join(), 'game'));
+  assert.equal(lineup.shown.join(), 'game');
+});
+
+test('commentaries that start before their stream do not all play', async (t) => {
+  t.mock.method(globalThis, 'fetch', async () => Response.json({ streams: ['game.es', 'game.fr'] }));
+  const lineup = new Lineup(new Doors('http://home'), 'cup');
+  await lineup.look(0);
+  expectFailure(2, () => assert.equal(lineup.shown.length, 1));
 });

@@ -2,7 +2,7 @@
 import { html, svg, table } from '../common/dom.js';
 import { UNKNOWN, count, duration } from '../common/units.js';
 
-/** @import { Broadcast, Fleet } from './status.js' */
+/** @import { Broadcast, Fleet, Sender } from './status.js' */
 
 const MOST_ROWS = 8;
 // The chart's own units. It is stretched to its card.
@@ -23,8 +23,8 @@ export function matching(broadcasts, filter) {
  * @param {Fleet} fleet
  * @param {string} filter part of a name
  */
-export function list({ broadcasts, counted_by: countedBy }, filter) {
-  const found = matching(broadcasts, filter);
+export function list({ broadcasts, counted_by: countedBy, senders }, filter) {
+  const found = matching(withUnwatched(broadcasts ?? [], senders ?? []), filter);
   if (!countedBy) return [html('p', { 'data-tone': 'warn' }, 'No origin has answered with the figures.')];
   if (found.length === 0) return [html('p', { class: 'faint' }, filter ? 'No broadcast matches.' : 'Nobody has watched yet.')];
   const rows = found.slice(0, MOST_ROWS).sort((a, b) => a.name.localeCompare(b.name, 'en', { numeric: true })).map((broadcast) => [
@@ -42,6 +42,19 @@ export function list({ broadcasts, counted_by: countedBy }, filter) {
   const headings = ['Broadcast', 'Viewers', 'Peak', 'Sessions', 'Watch time', 'First frame p50, p99', 'Frozen', 'Freezes', 'Layers, lowest first', 'Refusals'];
   const more = found.length > MOST_ROWS ? [html('p', { class: 'faint' }, `The largest ${MOST_ROWS} of ${count(found.length)}`)] : [];
   return [table(headings, rows), ...more];
+}
+
+/**
+ * Adds the broadcasts that are on air, and have no figures because nobody has watched them.
+ * @param {Broadcast[]} watched
+ * @param {Sender[]} senders
+ * @returns {Broadcast[]}
+ */
+function withUnwatched(watched, senders) {
+  const names = new Set(senders.filter(({ state }) => state === 'on-air').map(({ broadcast }) => broadcast));
+  for (const { name } of watched) names.delete(name);
+  const none = { viewers: 0, peak: 0, sessions: 0, watch_seconds: 0, first_frame_ms: { p50: 0, p99: 0 }, frozen: 0, freezes: 0, layers: [], refusals: {} };
+  return [...watched, ...[...names].map((name) => ({ ...none, name }))];
 }
 
 /** @param {number} seconds */

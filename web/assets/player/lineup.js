@@ -114,11 +114,12 @@ export class Lineup {
     const only = reply.headers.get('Spillway-Only');
     const allowed = (/** @type {string} */ name) => !only || name === only;
     if (!this.#fixed) {
+      if (only) this.commentaries = []; // a token for one stream plays it as it is
       const names = mergeStreams(this.names.filter(allowed), live, this.#liveAt);
       for (const name of names) this.#order.add(name);
       this.names = [...this.#order].filter((name) => names.includes(name));
       this.barred = this.names.length === 0;
-      this.commentaries = this.names.flatMap((name) => (live.includes(name) ? commentaries : this.commentaries)
+      this.commentaries = this.names.flatMap((name) => (this.#canTell(name, live) ? commentaries : this.commentaries)
         .filter(({ stream }) => stream === name).map((commentary) => ({ ...commentary, live: live.includes(name) })));
       this.#liveAt = new Map(this.names.map((name) => [name, live.includes(name) ? now : (this.#liveAt.get(name) ?? 0)]));
     } else if (this.#namesToken !== token) {
@@ -128,6 +129,16 @@ export class Lineup {
     this.#namesToken = token;
     this.offAir = !this.names.some((name) => live.includes(name));
     return !this.offAir;
+  }
+
+  /**
+   * Whether a door's list shows if a stream is a commentary. It names one only beside a live stream that it belongs to.
+   * @param {string} name
+   * @param {string[]} live
+   */
+  #canTell(name, live) {
+    const known = this.commentaries.find(({ stream }) => stream === name);
+    return live.includes(name) && (!known || (known.of ? [known.of] : this.shown).some((other) => live.includes(other)));
   }
 }
 

@@ -92,14 +92,14 @@ export class Player {
     this.#replay = new Replay(viewer.doors, { broadcast: this.#broadcast, stream, seconds }, () => this.#render());
     viewer.sound.playThrough(this.#replay.video);
     this.#notice.before(this.#replay.video);
-    viewer.suspend(true);
+    viewer.yieldTo(this.#replay);
     this.#figures.element.hidden = true;
     this.#render();
   }
 
   goLive() {
     this.#endReplay();
-    this.viewer.suspend(false);
+    this.viewer.yieldTo(undefined);
     this.#render();
   }
 

@@ -25,7 +25,6 @@ const LAYERS = { auto: 2, medium: 1, low: 0 };
 
 /** @typedef {keyof typeof LAYERS} Quality */
 /** @typedef {import('./state.js').State} State */
-/** @typedef {import('./state.js').Cause} Cause */
 /** @typedef {import('./options.js').ViewerOptions} ViewerOptions */
 
 /**
@@ -56,7 +55,7 @@ export class Viewer extends EventTarget {
   /** Whether it has had a picture or sound, and so moves ahead of newcomers. */
   #played = false;
   #pageHidden = false;
-  #suspended = false;
+  /** @type {{state: State} | undefined} */ #replay;
   #closing = new AbortController();
   #announced = '';
 
@@ -146,17 +145,17 @@ export class Viewer extends EventTarget {
   /** @returns {State} */
   get state() {
     if (this.#closed) return 'closed';
-    return stateOf(this.refusal, this.#playsWebRTC || !!this.behindLive, !this.#played && !this.session?.connection.lost);
+    return this.#replay?.state ?? stateOf(this.refusal, this.#playsWebRTC || !!this.behindLive, !this.#played && !this.session?.connection.lost);
   }
 
   get #playsWebRTC() {
     return this.#stage.connected && this.#stage.onAir(performance.now());
   }
 
-  /** @param {boolean} suspended true gives up the seat, and false joins again like a newcomer */
-  suspend(suspended) {
-    this.#suspended = suspended;
-    if (suspended) this.#release();
+  /** @param {{state: State}} [replay] for which to give up the seat; without one, it joins again like a newcomer */
+  yieldTo(replay) {
+    this.#replay = replay;
+    if (replay) this.#release();
   }
 
   /** Leaves the broadcast and frees the seat. */
@@ -179,7 +178,8 @@ export class Viewer extends EventTarget {
     while (!this.#closed) {
       const now = performance.now();
       await this.#stage.poll(now);
-      if (!this.#closed && !this.#pageHidden && !this.#suspended) this.#tick(now);
+      if (this.#replay) this.#announce(now);
+      else if (!this.#closed && !this.#pageHidden) this.#tick(now);
       await sleep(TICK_MS);
     }
   }
@@ -224,7 +224,7 @@ export class Viewer extends EventTarget {
 
   /**
    * @param {number} now ms
-   * @param {Cause} cause
+   * @param {import('./state.js').Cause} cause
    */
   async #open(now, cause) {
     this.#opening = true;
@@ -253,7 +253,7 @@ export class Viewer extends EventTarget {
     this.#wait.refuse(refusal);
   }
 
-  /** @param {Cause} cause */
+  /** @param {import('./state.js').Cause} cause */
   async #replaceSession(cause) {
     const old = this.session;
     const moving = cause === 'lost' || cause === 'drain';
@@ -264,7 +264,7 @@ export class Viewer extends EventTarget {
       { name, layer: this.#layer(name), muted: this.languages.mutes(name), commentary: !this.#lineup.shown.includes(name),
         timedData: this.#options.timedData, after: resumePoint, seen, playing: !!line && this.#stage.connected, heard: voice.heard, askedAt }));
     const session = (this.#next = await Session.create(this.doors, choices, Math.min(this.#wait.since, askedAt)));
-    const wanted = () => !this.#pageHidden && !this.#suspended && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
+    const wanted = () => !this.#pageHidden && !this.#replay && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
     try {
       const { broadcast, edge, playoutDelay } = this.#options;
       await session.request(broadcast, { ...(old?.placementOfNext(moving, this.#played) ?? { edge }), playoutDelay }, { wanted, refused: (refusal) => this.#refused(refusal) });
