@@ -30,7 +30,9 @@ func (n *Node) newServer(handler http.Handler) *http.Server {
 func (n *Node) serveDoor() {
 	server := n.newServer(n.door)
 	server.WriteTimeout = 2 * readWithin
-	listener := intake.Guard(server, n.listeners.http, intake.Pace{Turn: n.joins.Connection, Secure: n.plan.certificate != nil, Exchanged: n.makeWay, Closed: n.yieldToGoodbye})
+	listener := intake.Guard(server, n.listeners.http, intake.Pace{
+		Turn: n.joins.Connection, Secure: n.plan.certificate != nil, Regulars: n.door.MostHLSRequests(), Exchanged: n.makeWay, Closed: n.yieldToGoodbye,
+	})
 	serve := func() error { return server.Serve(listener) }
 	if n.plan.certificate != nil {
 		server.TLSConfig = n.plan.certificate.TLSConfig()

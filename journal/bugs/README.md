@@ -7,11 +7,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
-- [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
-- [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
-- [A restart after a rotation stops a public fleet's live HLS players](restart-forgets-retired-keys.md)
 - [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
@@ -52,7 +49,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
-- [The player's API took no account of a replay](api-ignores-a-replay.md)
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)
 - [A path that narrows for a second leaves a few viewers dark for over 3 s](brief-narrowing-darkens.md)
@@ -67,7 +63,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
-- [The fleet page's filter of broadcasts misleads](filter-of-broadcasts.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
 - [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
@@ -110,6 +105,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
+- [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
 
 ## Fixed
 
@@ -553,3 +549,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A rush at an empty edge sets its pace to zero, and a shard spins](a-pace-of-zero-spins-a-shard.md)
 - [A page's request fails a browser test that is over](route-fails-a-finished-browser-test.md)
 - [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)
+- [The player's API took no account of a replay](api-ignores-a-replay.md)
+- [The fleet page's filter of broadcasts misleads](filter-of-broadcasts.md)
+- [A restart after a rotation stops a public fleet's live HLS players](restart-forgets-retired-keys.md)
+- [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)

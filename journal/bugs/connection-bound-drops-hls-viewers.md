@@ -1,7 +1,7 @@
 # The bound on connections drops HLS viewers who are being served
 
 Ids: crowd-6 of f187c207
-State: open
+State: fixed
 Found by: a model tester, on crowds
 
 ## How it showed
@@ -14,12 +14,12 @@ From about 1,500 viewers on HTTP/2 without a cache, a packager closed 100 connec
 
 ## The fix
 
-None was tried. Pinning every request would let slow readers lock others out, so it also needs a refusal for newcomers.
+A request pins its connection until the first byte of its response, so slow readers can still be dropped. That alone would drop viewers between two requests. So a packager's bound also has room for a connection for each request that it takes at once, and the stated limit of requests binds first.
 
 ## The cost
 
-None.
+Callers can make a packager hold 336 MB more.
 
 ## The test
 
-`TestNewcomersBreakNoRequestThatWaitsForTheServer` in `internal/control/intake` is expected to fail.
+`TestNewcomersBreakNoRequestThatWaitsForTheServer`, which was an expected failure, and `TestRegularsKeepTheirConnectionsBetweenRequests`.

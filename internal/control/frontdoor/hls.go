@@ -57,6 +57,14 @@ func (d *Door) routeHLS() {
 	d.routeWithin(limits, "/hls/{broadcast}/{stream}/{signature}/{name}", resource{http.MethodGet: d.serveSegment})
 }
 
+// MostHLSRequests returns how many requests may wait for this node's packager at once. Each may have a connection of its own.
+func (d *Door) MostHLSRequests() int {
+	if d.config.Packager == nil {
+		return 0
+	}
+	return maxUnderWay
+}
+
 // readyForHLS tells a cache whether to ask here. Replays and the check of a token need no origin, so it asks for none.
 func (d *Door) readyForHLS(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")

@@ -15,6 +15,8 @@ const (
 	frameSize = 16 << 10
 	// Each request over HTTP/2 leaves a queue and entries in the header tables, until rememberedRequests have filled them.
 	rememberedSize, rememberedRequests = 768, 40
+	// regularSize is the footprint of a connection that has fetched many files over HTTP/2.
+	regularSize = connectionSize + multiplexingSize + frameSize + rememberedRequests*rememberedSize
 )
 
 // footprint is the memory that a connection keeps while it is idle. The buffers of TLS and HTTP/2 never

@@ -25,6 +25,8 @@ type Turn func() (done func())
 type Pace struct {
 	Turn   Turn // taken for every few connections
 	Secure bool // and for each TLS handshake
+	// Regulars is how many clients may keep a connection in steady use, as HLS players do. The bound on connections grows by their memory.
+	Regulars int
 	// Exchanged, if set, is told of the bytes that the connections send and receive.
 	Exchanged func(bytes int)
 	// Closed, if set, is told of each connection's end.
@@ -67,7 +69,7 @@ func Guard(server *http.Server, listener net.Listener, pace Pace) net.Listener {
 	if pace.Secure {
 		go watch.watch(open.Done())
 	}
-	return chargingListener{listener, newLedger(connectionMemory), pace.Exchanged, pace.Closed, watch, stop}
+	return chargingListener{listener, newLedger(connectionMemory + pace.Regulars*regularSize), pace.Exchanged, pace.Closed, watch, stop}
 }
 
 // connKey finds a request's *conn in its context.

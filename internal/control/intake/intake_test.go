@@ -292,9 +292,6 @@ func TestAConnectionWhoseOfferAwaitsItsAnswerOutlastsIdleOnes(t *testing.T) {
 }
 
 func TestNewcomersBreakNoRequestThatWaitsForTheServer(t *testing.T) {
-	if testkit.ExpectFailure(t, "the first viewer's connection was closed") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		server := &http.Server{Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() })}
 		incoming := make(callers)
@@ -308,6 +305,25 @@ func TestNewcomersBreakNoRequestThatWaitsForTheServer(t *testing.T) {
 			fmt.Fprint(viewer, "GET / HTTP/1.1\r\nHost: packager\r\n\r\n")
 			viewers = append(viewers, viewer)
 			synctest.Wait()
+		}
+		_ = viewers[0].SetReadDeadline(time.Now().Add(time.Second))
+		if _, err := viewers[0].Read(make([]byte, 1)); errors.Is(err, io.EOF) {
+			t.Error("the first viewer's connection was closed")
+		}
+	})
+}
+
+func TestRegularsKeepTheirConnectionsBetweenRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server, incoming := &http.Server{Handler: http.NotFoundHandler()}, make(callers)
+		listener := Guard(server, incoming, Pace{Regulars: 100})
+		go func() { _ = server.Serve(listener) }()
+		defer server.Close()
+		var viewers []net.Conn
+		for range connectionMemory/connectionSize + 100 {
+			viewer, accepted := net.Pipe()
+			incoming <- accepted
+			viewers = append(viewers, viewer)
 		}
 		_ = viewers[0].SetReadDeadline(time.Now().Add(time.Second))
 		if _, err := viewers[0].Read(make([]byte, 1)); errors.Is(err, io.EOF) {

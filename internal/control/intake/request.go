@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"spillway.example/spillway/internal/base/stack"
@@ -33,7 +34,10 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	c.grow(c.noteRequests(c.served.Add(1)))
 	c.account.renew(c.size())
 	if r.ContentLength == 0 {
-		h.next.ServeHTTP(w, r)
+		c.account.pin()
+		awaited := &awaitedResponse{w, sync.OnceFunc(c.account.unpin)}
+		defer awaited.begin()
+		h.next.ServeHTTP(awaited, r)
 		return
 	}
 	control := http.NewResponseController(w)
@@ -49,6 +53,19 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		discard(w, r)
 	}
 }
+
+// awaitedResponse keeps its connection from being dropped while the wait is the server's own. From its first byte on, it may be a slow reader's.
+type awaitedResponse struct {
+	http.ResponseWriter
+	begin func()
+}
+
+func (a *awaitedResponse) Write(p []byte) (int, error) {
+	a.begin()
+	return a.ResponseWriter.Write(p)
+}
+
+func (a *awaitedResponse) Unwrap() http.ResponseWriter { return a.ResponseWriter }
 
 // discard reads the rest of a body while its request is still charged for. A response
 // that ends the connection leaves first, and any other once the body is out of the way.
