@@ -128,7 +128,7 @@ func (n *Node) standing() cascade.Standing {
 		return m.Name != n.plan.Name && !m.Drained && (m.Has(fleet.Relay) || m.Has(fleet.Edge) || m.Has(fleet.Packager))
 	})
 	return cascade.Standing{
-		Joining: !joined, Attended: attended, Unrivalled: n.unrivalled.Load(), LostEdges: n.lostEdges(),
+		Joining: !joined, Partial: n.fleet.HasStrangers(), Attended: attended, Unrivalled: n.unrivalled.Load(), LostEdges: n.lostEdges(),
 		Drained: n.fleet.Drained(), Foreign: n.fleet.Foreign() || n.fleet.Misfit(), Edges: len(n.fleet.View().WithRole(fleet.Edge)),
 	}
 }

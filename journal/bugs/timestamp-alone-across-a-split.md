@@ -12,8 +12,14 @@ Found by: a model tester (leads)
 
 **Fix.** It skips the trail while it suspects a split, and for 3 s after. A split takes time to notice, so it also does within 3 s of a takeover.
 
-**Cost.** Such a client waits that much longer, also if the suspected split is only a dead machine.
+Sides that have never met suspect no split, and a suspicion lapses after an hour. Two more signs cover those. An edge skips the trail while its fleet has a voter or an origin that it does not list.
+It also does if the timestamp lies among its own frames and falls on none, since each publication puts its frames on ticks of its own.
 
-**What is left.** Sides that have never met suspect no split, and a suspicion lapses after an hour. Such an edge sees what it would in a whole fleet, where the client has merely changed edges. To cover it, every nameless failover would have to skip the trail, which adds 2.5 s to each by default and breaks P4 in plain use. That was not built.
+**Cost.** Such a client waits that much longer, also if the other side is only a dead machine. So does one that moves while it is still catching up after a join, since those frames get timestamps of their own.
 
-**Tests.** `TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice`. `TestAViewerWithATimestampAloneSeesNothingTwiceBetweenSidesThatNeverMet` is expected to fail.
+**The limit.** An edge that lists every voter, and has never heard of the other side, has only the timestamp to go by. That says nothing if it falls on a frame by chance, which at 30 frames a second is 1 in 1,500.
+Nor does it if the origins' clocks are seconds apart, or the edge has only just fetched the stream. The offer is then the same as that of an ordinary failover.
+So only a skip at every nameless failover could cover it, which would add 2.5 s to each and break P4 in plain use.
+
+**Tests.** `TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice`, `TestAViewerWithATimestampAloneSeesNothingTwiceBetweenSidesThatNeverMet` and `TestATimestampThatFallsOnNoFrameIsTakenForAnotherSides`.
+`TestATimestampFromAnUnknownSideWithAnotherClockRepeatsNothing` is expected to fail.

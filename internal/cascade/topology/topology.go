@@ -57,6 +57,7 @@ func (p Peer) ID() string { return cmp.Or(p.Alias, p.Name) }
 // Standing is what gossip says of a node's own place in the fleet.
 type Standing struct {
 	Joining    bool     // it has seeds that may be running, and has yet to learn of the fleet from one
+	Partial    bool     // its fleet has nodes that it does not list
 	Attended   bool     // other nodes are alive that would feed from an origin
 	Foreign    bool     // its fleet seems to use a secret which it lacks, so it could check no token
 	Drained    bool     // it is empty for good; its edge stays linked for the loads, which its front door uses

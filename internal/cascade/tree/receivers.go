@@ -287,7 +287,7 @@ func (e *Edge) Tick(now mono.Time) (next mono.Time) {
 	}
 	if round {
 		e.Note(now, e.edges.NextRound(now), e.standing.LostEdges)
-		e.feeds.Split = e.Suspected(now)
+		e.feeds.Split = e.Suspected(now) || e.standing.Partial
 		e.feeds.Directory.Tidy(now, e.feeds.Directory.Version())
 	}
 	e.tickParents(now, beat, round)

@@ -64,7 +64,7 @@ func (c *Cursor) placed() bool {
 	}
 	after, video, audio := c.unshift(sawThis), c.playedUpTo(c.seen, media.H264), c.playedUpTo(c.heard, media.Opus)
 	switch {
-	case c.nameless() && p.mayHaveRival(c.came):
+	case c.nameless() && (p.mayHaveRival(c.came) || c.migrated == nil && p.disowns(after)):
 		video = c.byTime(media.Sighting{})
 		audio = video
 	case c.nameless(): // openingKey orders its video by time
@@ -91,6 +91,21 @@ func (r *resumption) nameless() bool { return r.after != nil && r.seen.Name == 0
 func (p *Publication) mayHaveRival(came mono.Time) bool {
 	at := mono.Time(p.rivalAt.Load())
 	return at != 0 && came.Sub(at) < rivalLife
+}
+
+// disowns reports whether a timestamp lies among the frames at hand, and stems from none of them. That is the only sign of a side
+// that this one has never heard of. A drain's timestamp lies a fixed time past a frame.
+func (p *Publication) disowns(after media.Position) (among bool) {
+	for _, layer := range p.Layers() {
+		for _, position := range []media.Position{after, after - handOverLead, after - media.GuessedLead} {
+			if f := layer.reaching(position); f != nil && f.Position == position {
+				return false
+			}
+		}
+		next := layer.reaching(after - media.GuessedLead)
+		among = among || next != nil && layer.at(next.number-1) != nil
+	}
+	return among
 }
 
 // unshift sets the viewer's shift, and returns the position of its timestamp.

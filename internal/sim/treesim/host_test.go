@@ -41,6 +41,8 @@ type host struct {
 	twin   *host       // the other role in its process, if there is one
 	doubts []*host     // those that its gossip has lost
 
+	estranged bool // it has never met one of the voters
+
 	node      tree.Node        // nil while it is down
 	sink      *sink            // an edge's
 	wanted    []media.StreamID // an edge's, as it was last told

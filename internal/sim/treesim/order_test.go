@@ -171,16 +171,41 @@ func TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice(t *testing.T
 }
 
 func TestAViewerWithATimestampAloneSeesNothingTwiceBetweenSidesThatNeverMet(t *testing.T) {
-	if testkit.ExpectFailure(t, "a viewer on edge-1 got a frame again") {
-		return
-	}
 	eachSeed(t, 20, func(w *world) {
 		w.estrange()
 		w.crossWithATimestampAlone()
 	})
 }
 
+func TestATimestampThatFallsOnNoFrameIsTakenForAnotherSides(t *testing.T) {
+	eachSeed(t, 20, func(w *world) { w.crossUnnoticed(w.upTo(10 * time.Millisecond)) })
+}
+
+func TestATimestampFromAnUnknownSideWithAnotherClockRepeatsNothing(t *testing.T) {
+	if !testkit.ExpectFailure(t, "a viewer on edge-1 got a frame again") {
+		eachSeed(t, 20, func(w *world) { w.crossUnnoticed(time.Minute) })
+	}
+}
+
+// crossUnnoticed gives neither edge any sign of the other side. The second origin's clock is ahead by skew.
+func (w *world) crossUnnoticed(skew time.Duration) {
+	w.build(shape{origins: 2, edges: 2})
+	w.separate()
+	for i, edge := range w.edges {
+		edge.doubts, w.origins[i].skew = []*host{w.origins[1-i]}, time.Duration(i)*skew
+	}
+	w.run(4 * time.Second)
+	w.connectAndWatchTwoSides()
+	w.moveWithATimestampAlone()
+}
+
 func (w *world) crossWithATimestampAlone() {
+	w.connectAndWatchTwoSides()
+	w.separate()
+	w.moveWithATimestampAlone()
+}
+
+func (w *world) connectAndWatchTwoSides() {
 	both := w.connect(stockEncoder, pairings[0][:]...)
 	for i, s := range both {
 		s.unstated, s.stock, s.encoder, s.chunks = true, true, new(encoder), 1+i
@@ -188,7 +213,9 @@ func (w *world) crossWithATimestampAlone() {
 	both[1].behind, both[1].dialAt = signal.DefaultTrail, w.now.Add(3*time.Second)
 	w.addViewers()
 	w.run(8*time.Second + w.upTo(2*time.Second))
-	w.separate()
+}
+
+func (w *world) moveWithATimestampAlone() {
 	w.run(w.upTo(12 * time.Second))
 	v := w.viewers[0]
 	v.stock = true

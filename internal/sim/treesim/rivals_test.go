@@ -21,6 +21,8 @@ func (h *host) askRivals() {
 	}
 	if h.Tier == topology.Origin {
 		h.node.SetStanding(topology.Standing{Unrivalled: h.asOrigin().Unheard() && !slices.ContainsFunc(w.origins, feeds)})
+	} else if h.estranged {
+		h.node.SetStanding(topology.Standing{Partial: true})
 	}
 }
 

@@ -25,7 +25,7 @@ func (w *world) estrange() {
 	w.build(shape{origins: 2, edges: 2})
 	w.separate()
 	for i, edge := range w.edges {
-		edge.doubts = []*host{w.origins[1-i]}
+		edge.doubts, edge.estranged = []*host{w.origins[1-i]}, true
 	}
 	w.run(4 * time.Second)
 }
