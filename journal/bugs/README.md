@@ -33,8 +33,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
 - [A fleet with 2,000 streams does not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Failures that were seen once, and not traced](seen-once.md)
-- [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
-- [SRT frames of 1.5 MB or more are lost](srt-loses-large-frames.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
@@ -117,6 +115,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
+- [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
 - [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
 - [AAC with a spelled-out layout stayed silent after an outage of SRT](srt-forgot-a-spelled-out-layout.md)
 - [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
@@ -440,6 +439,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The schedules of a drain in a split could put both senders on one side](split-drain-starts-too-soon.md)
 - [A split that came in two steps was not suspected](split-in-two-steps.md)
 - [A split went on though its edges had only crashed, and for ever in a fleet of two](split-outlasts-its-signs.md)
+- [SRT frames of 1.5 MB or more are lost](srt-loses-large-frames.md)
 - [A viewer who had migrated to an earlier edge waited out its stagger without a picture](stagger-in-the-interim.md)
 - [Keyframes went out with the parameter sets of another size](stale-parameter-sets.md)
 - [The wrong nodes were blamed for an old list](stale-revocations.md)

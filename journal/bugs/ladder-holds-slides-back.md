@@ -1,13 +1,16 @@
 # A ladder holds three pictures back, which is 3 s for slides
 
-State: open
+State: fixed
 
 Found by: a model tester of the gateway (gateway-21)
 
-**How it shows.** At one frame a second, a new slide comes 2.9 s late, and its audio on time.
+**How it showed.** At one frame a second, a new slide comes 2.9 s late, and its audio on time.
 
 **Cause.** The second and third decoder threads and the deinterlacer each hold one picture.
 
-**What was tried.** Nothing yet. One decoder thread may be too slow for large HEVC sources, and the frame rate is not known when ffmpeg starts. `sourceFormat` could start an ffmpeg with one thread and no deinterlacer once the source has proved slow.
+**Fix.** Slides get an ffmpeg with one decoder thread and no deinterlacer. The gateway tells them by the first two pictures, before ffmpeg has yielded any, and from then on by each group.
+One thread for every source was dropped on paper, since it may be too slow for large HEVC. The script's slide now comes 0.0 s late.
 
-**Test.** `TestALadderHoldsAtMostOneSlideBack`, which is expected to fail.
+**Cost.** A source that turns to slides has three held back until its group has ended. It then gets a new ffmpeg, which freezes the video briefly.
+
+**Tests.** `TestALadderHoldsNoSlideBack` and `TestASourceThatTurnsToSlidesAndBackGetsANewChildEachTime`.

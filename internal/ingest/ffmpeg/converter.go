@@ -34,6 +34,7 @@ type Converter struct {
 
 	child     *child // nil between two
 	startedAt time.Time
+	first     feed.Packet // the child's
 	lastDTS   time.Duration
 	enteredAt time.Time // when a child last ran, or could have begun
 	format    sourceFormat
@@ -62,6 +63,11 @@ func (c *Converter) Write(packet feed.Packet) {
 	if isVideo && (packet.AfterLoss || c.child != nil && c.format.changesAt(c.job.video, packet)) || !isVideo && packet.DTS-c.lastDTS > maxGap {
 		c.Close()
 	}
+	if isVideo && c.child != nil && c.format.opensWithSlides() { // the child has yet to yield its one picture
+		c.Close()
+		c.Write(c.first)
+		c.format.changesAt(c.job.video, packet)
+	}
 	c.lastDTS = packet.DTS
 	if c.child != nil {
 		c.supervise(now, packet)
@@ -83,9 +89,13 @@ func (c *Converter) Stranded() time.Duration { return time.Since(c.enteredAt) }
 
 func (c *Converter) start(now time.Time, first feed.Packet) {
 	c.format.beginAt(c.job.video, first)
+	job := c.job
+	if c.format.slides && job.forSlides != nil {
+		job = *job.forSlides
+	}
 	var err error
-	c.startedAt, c.probe = now, probe{pts: first.PTS, sentAt: now}
-	if c.child, err = startChild(c.program, c.job, first.DTS, c.emit); err != nil {
+	c.first, c.startedAt, c.probe = first, now, probe{pts: first.PTS, sentAt: now}
+	if c.child, err = startChild(c.program, job, first.DTS, c.emit); err != nil {
 		c.fail(now, err)
 	}
 }

@@ -131,15 +131,29 @@ func TestCaptionsOfEachCodecBecomeTheSameUnit(t *testing.T) {
 	}
 }
 
-func TestALadderHoldsAtMostOneSlideBack(t *testing.T) {
-	if _, err := Find(t.Context(), "ffmpeg", "libx264"); err != nil {
-		t.Skip(err)
+func TestALadderHoldsNoSlideBack(t *testing.T) {
+	for _, rate := range []string{"1", "4", "1/5"} {
+		if layer := makeLayer(t, rate, 20, 20, func(*feed.Packet) {}); len(layer) < 20 {
+			t.Errorf("at %s a second, it holds %d slides back", rate, 20-len(layer))
+		}
 	}
-	if testkit.Slow(t); testkit.ExpectFailure(t, `it holds [234] slides back`) {
-		return
+}
+
+func TestASourceThatTurnsToSlidesAndBackGetsANewChildEachTime(t *testing.T) {
+	var format sourceFormat
+	var slides []bool // of each new child
+	for group, rate := range []int{30, 30, 1, 1, 1, 30, 30} {
+		key := feed.Packet{DTS: time.Duration(group) * 2 * time.Second, Data: []byte("\x00\x00\x01\xb3\x28\x01\x68\x13")}
+		if format.changesAt(feed.MPEG2Video, key) {
+			format.beginAt(feed.MPEG2Video, key)
+			slides = append(slides, format.slides)
+		}
+		for i := 1; i < 2*rate; i++ {
+			format.changesAt(feed.MPEG2Video, feed.Packet{DTS: key.DTS + time.Duration(i)*time.Second/time.Duration(rate)})
+		}
 	}
-	if layer := makeLayer(t, "1", 20, 19, func(*feed.Packet) {}); len(layer) < 19 {
-		t.Errorf("it holds %d slides back", 20-len(layer))
+	if !slices.Equal(slides, []bool{true, false}) {
+		t.Errorf("the new children are for slides: %v", slides)
 	}
 }
 

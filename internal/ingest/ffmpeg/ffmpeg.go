@@ -54,6 +54,8 @@ type Job struct {
 	newWriter func(io.Writer) func(feed.Packet) error
 	// video is the input's codec, or empty for audio. ffmpeg can begin with any packet of audio, and makes nothing faulty of those after a loss.
 	video feed.Codec
+	// forSlides takes the place of a video job whose pictures are rare.
+	forSlides *Job
 }
 
 func (j Job) arguments() []string {

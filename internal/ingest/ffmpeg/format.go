@@ -11,6 +11,8 @@ const (
 	ratePictures = 6
 	// maxSpeedup is how far the frame rate may rise, and the layers' bitrates with it. It is above the jitter of a camera's timestamps.
 	maxSpeedup = 1.3
+	// A source counts as slides from when most of its pictures are slidesInterval apart, until they come twice as often.
+	slidesInterval = 240 * time.Millisecond
 )
 
 // sourceFormat follows what ffmpeg learns once, from its first pictures: their size, and the frame rate by which x264 shares out its bits.
@@ -20,17 +22,21 @@ type sourceFormat struct {
 	first, group  span // the child's first pictures, and those since the last entry point
 	// These are seconds between pictures, or zero until a group has ended: in the source's latest group, and when the child began.
 	latest, atStart float64
+	slides          bool
 }
 
 // span is a run of pictures.
 type span struct {
 	from, until time.Duration
 	pictures    int
+	rare        int // those that came slidesInterval or more after the one before
 }
 
 func (s *span) add(dts time.Duration) {
 	if s.pictures == 0 {
 		s.from = dts
+	} else if dts-s.until >= slidesInterval {
+		s.rare++
 	}
 	s.until = dts
 	s.pictures++
@@ -40,7 +46,7 @@ func (s *span) interval() float64 { return (s.until - s.from).Seconds() / float6
 
 // beginAt takes a new child's first picture.
 func (f *sourceFormat) beginAt(codec feed.Codec, picture feed.Packet) {
-	*f = sourceFormat{latest: f.latest}
+	*f = sourceFormat{latest: f.latest, slides: f.slides}
 	f.changesAt(codec, picture)
 }
 
@@ -66,6 +72,15 @@ func (f *sourceFormat) changesAt(codec feed.Codec, picture feed.Packet) bool {
 			f.atStart = min(f.atStart, max(f.latest, f.group.interval()))
 		}
 	}
+	wasSlides, mostlyRare := f.slides, 2*f.group.rare >= f.group.pictures
 	f.latest, f.group = f.group.interval(), span{}
-	return f.atStart > maxSpeedup*f.latest
+	f.slides = mostlyRare || wasSlides && f.latest > slidesInterval.Seconds()/2
+	return f.atStart > maxSpeedup*f.latest || f.slides != wasSlides
+}
+
+// opensWithSlides takes the source for slides if its first two pictures, which it has just had, are far apart. The next entry point may be minutes away.
+func (f *sourceFormat) opensWithSlides() bool {
+	opens := f.latest == 0 && !f.slides && f.first.pictures == 2 && f.first.until-f.first.from >= slidesInterval
+	f.slides = f.slides || opens
+	return opens
 }

@@ -50,10 +50,18 @@ func ParseLadder(text string) (ladder Ladder, err error) {
 // From returns the job that makes the ladder from video of a codec, or false if it cannot take that codec.
 // Every layer gets the same pictures with the same timestamps, so their keyframes fall together.
 func (l Ladder) From(codec feed.Codec) (Job, bool) {
-	decoder, known := decoders[codec]
+	_, known := decoders[codec]
+	// Each decoder thread after the first holds a picture back, and so does the deinterlacer.
+	job := l.job(codec, 3, "yadif=deint=interlaced,")
+	job.forSlides = new(l.job(codec, 1, ""))
+	return job, known
+}
+
+func (l Ladder) job(codec feed.Codec, decoderThreads int, firstFilter string) Job {
+	decoder := decoders[codec]
 	job := Job{
-		// The rate control needs the frame rate, which ffmpeg learns from the first pictures. Each decoder thread after the first adds a frame of delay.
-		input:     "-analyzeduration 300000 -fpsprobesize 6 -threads 3 -flags -output_corrupt -f ivf " + decoder.options,
+		// The rate control needs the frame rate, which ffmpeg learns from the first pictures.
+		input:     fmt.Sprintf("-analyzeduration 300000 -fpsprobesize 6 -threads %d -flags -output_corrupt -f ivf %s", decoderThreads, decoder.options),
 		newWriter: func(w io.Writer) func(feed.Packet) error { return newIVFWriter(w, decoder.fourCC) },
 		video:     codec,
 	}
@@ -69,8 +77,8 @@ func (l Ladder) From(codec feed.Codec) (Job, bool) {
 			job.outputs[i] += " -a53cc 0"
 		}
 	}
-	job.filters = fmt.Sprintf("-filter_complex_threads 2 -filter_complex yadif=deint=interlaced,split=%d%s%s", len(l), split, scales)
-	return job, known
+	job.filters = fmt.Sprintf("-filter_complex_threads 2 -filter_complex %ssplit=%d%s%s", firstFilter, len(l), split, scales)
+	return job
 }
 
 // newIVFWriter returns a function that writes pictures in IVF. That gives each its length, so ffmpeg need not wait for the next.

@@ -137,6 +137,7 @@ func (c *call) Accept() (_ feed.Source, err error) {
 	if c.conn, err = c.request.Accept(); err != nil {
 		return nil, err
 	}
+	widenReadQueue(c.conn)
 	if c.stream = mpegts.NewReader(c); c.proved {
 		c.stream.TrustStuffing()
 	}

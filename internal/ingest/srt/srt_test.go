@@ -128,9 +128,7 @@ func TestTheLibrarysOwnRefusalsAreReported(t *testing.T) {
 
 // All of a frame's packets fall due at once, before the gateway can read one. See journal/bugs/srt-loses-large-frames.md.
 func TestAFrameOfTwoMegabytesFitsTheQueue(t *testing.T) {
-	if testkit.Slow(t); testkit.ExpectFailure(t, `only \d+ of 1500 packets were kept`) {
-		return
-	}
+	testkit.Slow(t)
 	const packets, size = 1500, 7 * 188
 	accepted, _, encoder := connect(t, 120*time.Millisecond)
 	for range packets {
