@@ -78,7 +78,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	v.visit.Visit = audience.NewVisit(v, identify(request, offered.Remote.Fingerprint), audience.History{})
 	v.demand.open(v.progress.asked, played, e.control.decided().Lowered > 0)
 	if v.seating.played.Store(played); replaced != nil {
-		v.seating.seat = replaced.seating.seat
+		v.seating.seat, v.entry.replaces = replaced.sharedSeat(), replaced
 		v.demand.inherit(replaced)
 		replaced.visit.superseded.Store(true)
 	}
@@ -98,6 +98,9 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	}
 	if err != nil {
 		return signal.Grant{}, err
+	}
+	if replaced != nil {
+		v.offerToReplace(replaced)
 	}
 	e.register.Add(v.visit.Visit, v.session.ID())
 	e.reach.try(mono.Now())

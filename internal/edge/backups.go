@@ -121,15 +121,36 @@ func (v *viewer) serveInterim(now mono.Time, conn *transport.Conn) {
 	if interim {
 		conn.Check()
 	}
+	asksAgain := v.canAskAgain(now)
 	switch main := v.main(); {
 	case v.progress.asked != 0 && main.frames.Publication() != nil && !main.soundOnly(): // its first picture is on its way
-	case over && (!v.client.overlaps || now.Sub(v.demand.came) >= renewWithin):
+	case over && (!asksAgain || now.Sub(v.demand.came) >= renewWithin):
 		v.planHandOver(now, backup.LowestLayers)
-	case v.client.overlaps && (interim || m.cover.Worn()) && renewalDue(now.Sub(v.demand.came), interim):
+	case asksAgain && (interim || m.cover.Worn()) && renewalDue(now.Sub(v.demand.came), interim):
 		if v.edge.control.elsewhere.Load() > 0 || v.edge.roomFor(true, v.demand.price()) == nil {
 			v.departSoon(now)
 		}
 	}
+}
+
+// canAskAgain reports whether the client would open a new session by itself, and be admitted.
+func (v *viewer) canAskAgain(now mono.Time) bool { return v.client.overlaps && !v.mayBeLockedOut(now) }
+
+// mayBeLockedOut reports whether one of our clients may have a token of a secret that has gone. A new offer would then be refused,
+// so its session is kept as a stock client's is. The backups are told, since they may restart and not know of that secret.
+func (v *viewer) mayBeLockedOut(now mono.Time) bool {
+	cover, rotatedWithin := &v.migration.cover, v.edge.rotatedWithin
+	if !v.client.overlaps || !v.client.hasToken {
+		return false
+	}
+	if cover.Stock() {
+		return true
+	}
+	rotated := rotatedWithin != nil && rotatedWithin(now.Sub(v.demand.came))
+	if rotated {
+		cover.MarkStock()
+	}
+	return rotated
 }
 
 // renewalDue draws whether to renew a session at this look, so long after its migration. One in the interim is renewed at once.
@@ -146,7 +167,7 @@ func renewalDue(age time.Duration, interim bool) bool {
 func (v *viewer) awaitsBackup(now mono.Time) bool {
 	m := &v.migration
 	m.drainedAt = cmp.Or(m.drainedAt, now)
-	return !v.client.overlaps && now.Sub(m.drainedAt) < backupWait && m.cover.ExpectsBackup()
+	return !v.canAskAgain(now) && now.Sub(m.drainedAt) < backupWait && m.cover.ExpectsBackup()
 }
 
 // sendsBlind reports whether nothing tells the edge what the viewer's link carries, since its feedback goes to another address.

@@ -139,7 +139,7 @@ func (v *viewer) departIfDue(now mono.Time) {
 		return
 	}
 	v.relieveEdge(now, backup.AllLayers)
-	if v.migration.plan.since != 0 || v.demand.stays {
+	if v.migration.plan.since != 0 || v.demand.stays || v.mayBeLockedOut(now) {
 		return
 	}
 	for i := range v.streams {

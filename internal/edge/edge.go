@@ -60,6 +60,8 @@ type Config struct {
 	Migrated func(session string, request signal.WatchRequest, inherited signal.Inheritance)
 	// ManyStreams reports whether the fleet packs audiences onto home edges. It may be nil.
 	ManyStreams func() bool
+	// RotatedWithin reports whether a secret has been removed so lately. It may be nil.
+	RotatedWithin func(time.Duration) bool
 }
 
 // Edge is the role that serves viewers. Its Store is the cascade's sink.
@@ -74,24 +76,26 @@ type Edge struct {
 	backups  *backup.Service
 	migrated func(session string, request signal.WatchRequest, inherited signal.Inheritance)
 
-	manyStreams  func() bool
-	register     *audience.Register
-	roster       roster
-	control      controlLoop
-	ledger       ledger
-	joins        *admission.Queue
-	joinsWait    func(mono.Time) bool
-	reach        reach
-	reservations reservations
-	serials      serials
-	seekers      seekers
-	backedUp     streamCounts
-	reserve      atomic.Uint64 // the bits of a float64: the share of its room that is kept for viewers who fail over
-	draining     atomic.Bool
-	overrunAt    atomic.Int64 // see NoteOverrun
-	goodbyes     atomic.Int64 // inherited sessions that wait to be turned away
-	movers       atomic.Int64
-	starts       recentTimes // from offer to first frame
+	manyStreams   func() bool
+	rotatedWithin func(time.Duration) bool
+	register      *audience.Register
+	roster        roster
+	control       controlLoop
+	ledger        ledger
+	joins         *admission.Queue
+	joinsWait     func(mono.Time) bool
+	reach         reach
+	reservations  reservations
+	serials       serials
+	replacing     sync.Mutex // see replacements
+	seekers       seekers
+	backedUp      streamCounts
+	reserve       atomic.Uint64 // the bits of a float64: the share of its room that is kept for viewers who fail over
+	draining      atomic.Bool
+	overrunAt     atomic.Int64 // see NoteOverrun
+	goodbyes      atomic.Int64 // inherited sessions that wait to be turned away
+	movers        atomic.Int64
+	starts        recentTimes // from offer to first frame
 
 	stop    chan struct{}
 	running sync.WaitGroup
@@ -105,7 +109,7 @@ func New(config Config) *Edge {
 		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
 	}
 	e.register = cmp.Or(config.Register, new(audience.Register))
-	e.manyStreams = config.ManyStreams
+	e.manyStreams, e.rotatedWithin = config.ManyStreams, config.RotatedWithin
 	e.tariff = tariff{config.Endpoint.LeastCharge()}
 	e.control.controller.Stated = overload.Stated{Bitrate: float64(config.Bitrate), Packets: float64(config.Packets), NoDoor: config.NoDoor}
 	e.control.init(shards)

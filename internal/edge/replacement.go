@@ -9,37 +9,76 @@ import (
 )
 
 // A viewer who wants other streams may open a second session on the seat of its first, even on a full edge.
-// A seat never has more than two sessions, nor two for long, wherever they migrate.
+// A seat never has more than two sessions that have connected, nor two for long, wherever they migrate.
+//
+// The offer may come more than once, if its answer was lost or it was sent to two doors. The latest is then the old session's partner
+// until one of them connects. That one is the heir, and any other that connects needs a seat of its own.
 
 // overlap is one session's side of that. It is replaced, never changed.
 type overlap struct {
-	partner string    // the session's own ID while its replacement is being opened
+	partner string
 	endsAt  mono.Time // zero for the newer session
 }
 
-// beginReplacing returns the viewer of a session whose seat may be shared, or nil. Its finishReplacing must follow.
-func (e *Edge) beginReplacing(session string) *viewer {
+// replacements is a session's record of the offers that replace it. The edge's replacing lock guards it.
+type replacements struct {
+	latest, heir *viewer
+}
+
+// replaceable returns the viewer of a session whose seat may be shared, or nil.
+func (e *Edge) replaceable(session string) *viewer {
 	old := e.roster.find(session)
 	if old == nil {
 		return nil
 	}
-	last := old.overlap.Load()
-	if last != nil && e.lives(last.partner) || !old.overlap.CompareAndSwap(last, &overlap{partner: session}) {
-		return nil
+	if last := old.overlap.Load(); last != nil && e.lives(last.partner) {
+		if partner := e.roster.find(last.partner); last.endsAt == 0 || partner == nil || partner.demand.connected.Load() {
+			return nil
+		}
 	}
 	return old
 }
 
-// finishReplacing takes the new session, which is empty if it was refused.
-func (v *viewer) finishReplacing(session string) {
-	next := v.edge.roster.find(session)
-	if next == nil {
-		v.overlap.Store(nil)
+// offerToReplace makes a session that has just been granted the partner of the one that it replaces, unless that has an heir.
+func (v *viewer) offerToReplace(old *viewer) {
+	v.edge.replacing.Lock()
+	defer v.edge.replacing.Unlock()
+	if r := &old.entry.replacements; r.heir == nil || r.heir.entry.left.Load() {
+		v.partnerWith(old)
+	}
+}
+
+// succeed settles, as a viewer connects, whether it shares the seat of the session that it was to replace.
+func (v *viewer) succeed() {
+	old := v.entry.replaces
+	if old == nil {
 		return
 	}
-	next.overlap.Store(&overlap{partner: v.session.ID()})
-	v.beginOverlap(&overlap{session, mono.Now().Add(signal.LongestOverlap)})
-	v.session.Do(func(mono.Time) { v.migration.cover.Changed() })
+	v.edge.replacing.Lock()
+	defer v.edge.replacing.Unlock()
+	v.entry.replaces = nil
+	if r := &old.entry.replacements; r.heir == nil || r.heir.entry.left.Load() {
+		r.heir = v
+		v.partnerWith(old)
+		return
+	}
+	v.overlap.Store(nil)
+	v.edge.roster.unshare(v)
+}
+
+// partnerWith begins the overlap of two sessions, in place of any with an earlier offer.
+func (v *viewer) partnerWith(old *viewer) {
+	r := &old.entry.replacements
+	if r.latest == v {
+		return
+	}
+	if r.latest != nil {
+		r.latest.lapse()
+	}
+	r.latest = v
+	v.overlap.Store(&overlap{partner: old.session.ID()})
+	old.beginOverlap(&overlap{v.session.ID(), mono.Now().Add(signal.LongestOverlap)})
+	old.session.Do(func(mono.Time) { old.migration.cover.Changed() })
 }
 
 // beginOverlap has the older session ended in time, unless the viewer has ended the newer.
@@ -64,7 +103,7 @@ func (e *Edge) lives(session string) bool {
 // describeOverlap returns what the viewer's backups must know of it.
 func (v *viewer) describeOverlap() backup.Overlap {
 	switch o := v.overlap.Load(); {
-	case o == nil || o.partner == v.session.ID():
+	case o == nil:
 		return backup.Overlap{}
 	case o.endsAt == 0:
 		return backup.Overlap{Partner: o.partner}

@@ -91,6 +91,8 @@ func (r *roster) confirm(v *viewer) {
 
 // release ends a viewer's hold on its seat, if it has one. A silent viewer's session goes on without, in case it is heard again.
 func (r *roster) release(v *viewer) {
+	v.entry.reseating.Lock()
+	defer v.entry.reseating.Unlock()
 	if v.seating.seated.Swap(false) && v.seating.seat.holders.Add(-1) == 0 {
 		r.taken.Add(-1)
 	}
@@ -98,6 +100,21 @@ func (r *roster) release(v *viewer) {
 		r.connected.Add(-1)
 	}
 	r.charge(v)
+}
+
+// unshare takes a viewer off the seat that it shares, so that it must find one of its own. Only its shard may call it.
+func (r *roster) unshare(v *viewer) {
+	r.release(v)
+	v.entry.reseating.Lock()
+	defer v.entry.reseating.Unlock()
+	v.seating.seat = new(seat)
+}
+
+// sharedSeat returns the viewer's seat, for a session that is to share it.
+func (v *viewer) sharedSeat() *seat {
+	v.entry.reseating.Lock()
+	defer v.entry.reseating.Unlock()
+	return v.seating.seat
 }
 
 // remove notes that a viewer's session has ended.

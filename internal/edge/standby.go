@@ -111,7 +111,7 @@ func (s standby) seat(m backup.Migration) error {
 		return errors.New("the last edge may have sent the only keyframe for a long time")
 	}
 	if partner := e.roster.find(m.Overlap.Partner); partner != nil {
-		v.seating.seat = partner.seating.seat
+		v.seating.seat = partner.sharedSeat()
 	}
 	if err := e.ledger.book(v); err != nil {
 		return err

@@ -57,6 +57,7 @@ func (r *reservations) stalled(now mono.Time) bool {
 // arrive notes that the viewer has connected, and reports whether it has a seat or a claim to one.
 func (v *viewer) arrive(now mono.Time) bool {
 	e := v.edge
+	v.succeed()
 	v.demand.connected.Store(true)
 	v.entry.join.Store(nil)
 	e.serials.update(v.entry.serial, v.demand.connected.Load)

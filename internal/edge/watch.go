@@ -26,12 +26,8 @@ const (
 
 // Watch seats a viewer and answers its offer. Errors are *signal.Refusal, and cost no seat.
 func (e *Edge) Watch(request signal.WatchRequest) (grant signal.Grant, err error) {
-	if request.Replaces != "" {
-		if old := e.beginReplacing(request.Replaces); old != nil {
-			defer func() { old.finishReplacing(grant.Session) }()
-		} else {
-			request.Replaces = ""
-		}
+	if request.Replaces != "" && e.replaceable(request.Replaces) == nil {
+		request.Replaces = ""
 	}
 	newcomer := !request.Moved && request.Replaces == ""
 	needsNone := e.reservations.stalled(mono.Now()) && sdp.HasFlag(request.Offer, sdp.AsksAgain)

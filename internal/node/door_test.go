@@ -126,12 +126,13 @@ func TestASeatedViewerKeepsItsSeatForOtherStreamsButNeverHasTwo(t *testing.T) {
 		door := c.add("origin", "origin")
 		c.add("edge", "edge", func(c *Config) { c.Seats = 1 })
 		c.publish(door, "game", 0)
-		replace := func(old response) response {
-			return c.offer(door, "/whep/cup?streams=game,cam1&ticket="+old.header.Get("Spillway-Ticket")+"&replaces="+path.Base(old.header.Get("Location")))
+		replacing := func(old response) string {
+			return "/whep/cup?streams=game,cam1&ticket=" + old.header.Get("Spillway-Ticket") + "&replaces=" + path.Base(old.header.Get("Location"))
 		}
+		replace := func(old response) response { return c.offer(door, replacing(old)) }
 		first := c.sit(door, "/whep/cup/game")
 		c.expect(c.offer(door, "/whep/cup/game?replaces=GUESS&ticket="+first.header.Get("Spillway-Ticket")), 503, signal.Full)
-		second := c.expect(replace(first), 201, "")
+		second := c.expect(c.sit(door, replacing(first)), 201, "")
 		c.expect(replace(first), 503, signal.Full)
 		c.expect(replace(second), 503, signal.Full)
 		c.expect(c.do(http.MethodDelete, door.self.URL+first.header.Get("Location"), ""), 200, "")

@@ -66,9 +66,6 @@ func replaceASession(t *testing.T, ended string, drains bool) {
 
 func TestAReplacementWhoseAnswerWasLostCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, "the repeated offer takes a second seat") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		f := newMigratingFleet(t)
 		viewerToken := f.token(token.Watch, "cup")
@@ -80,4 +77,32 @@ func TestAReplacementWhoseAnswerWasLostCanBeRepeated(t *testing.T) {
 			t.Error("the repeated offer takes a second seat")
 		}
 	})
+}
+
+func TestOfTwoReplacementsTheFirstToConnectSharesTheSeat(t *testing.T) {
+	t.Parallel()
+	for first := range 2 {
+		virtual.Test(t, func(t *testing.T) {
+			f := newMigratingFleet(t)
+			viewerToken := f.token(token.Watch, "cup")
+			old := f.connect(viewerToken, dial.Options{}).Grant
+			query := "?ticket=" + old.Ticket + "&replaces=" + path.Base(old.Location)
+			a, b := f.ask(viewerToken, query, dial.Options{}), f.ask(viewerToken, query, dial.Options{})
+			if first == 1 {
+				a, b = b, a
+			}
+			t.Cleanup(testkit.Must(a.Connect(t.Context(), ample)).Abandon)
+			time.Sleep(time.Second)
+			shared := f.edges[0].edge.Stats().Viewers
+			t.Cleanup(testkit.Must(b.Connect(t.Context(), ample)).Abandon)
+			time.Sleep(time.Second)
+			if apart := f.edges[0].edge.Stats().Viewers; shared != 1 || apart != 2 {
+				t.Errorf("two sessions hold %d seats, and three hold %d", shared, apart)
+			}
+			f.expect(f.do(http.MethodDelete, b.Location, ""), http.StatusOK, "")
+			if time.Sleep(25 * time.Second); f.do(http.MethodGet, old.Location, "").status == http.StatusNoContent {
+				t.Error("the old session was not ended")
+			}
+		})
+	}
 }

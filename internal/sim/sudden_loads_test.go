@@ -9,12 +9,12 @@ import (
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
-// These schedules bring about known issues of sudden loads.
+// These schedules bring sudden loads.
 func init() {
 	addKnownIssue("a-burst-in-the-bitrate-freezes", bitrateBursts(7, freeze), `a gap over 1s`) // in two seeds of three
 	addKnownIssue("a-crowd-of-senders-stalls-an-origin", sendersCrowdASlowOrigin, `lost a session`)
-	addKnownIssue("a-waking-edge-overflows-its-path", pausedEdgeWakes, `as the edge woke`)
-	addKnownIssue("a-death-brings-unavailable-for-full", onlyEdgeWithRoomDies, `told "unavailable"`)
+	schedules["paused-edge-wakes"] = schedule{pausedEdgeWakes, 10}
+	schedules["only-edge-with-room-dies"] = schedule{onlyEdgeWithRoomDies, 30}
 }
 
 // sendersCrowdASlowOrigin starts many senders at once on an origin that has the processor time for their media, but is slow to set them up.

@@ -27,10 +27,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
-- [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
-- [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
 - [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
-- [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
 - [A fleet with 2,000 streams does not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
@@ -39,7 +36,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
-- [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
@@ -81,6 +77,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A zone's only other edge drops sessions that would fit it 2 s later](one-neighbour-drops-sessions.md)
 - [With every origin down, edges work harder than they did sending](outage-costs-more-than-sending.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
+- [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [Some peers fill the send buffer that all share](send-buffer.md)
 - [A crowd of senders stalled the other origins](senders-crowd-stalls-origins.md)
@@ -88,7 +85,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`links/snug` fails in some runs](snug-link.md)
 - [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
 - [Frames that an outage had held up were taken for live](stale-frames-taken-for-live.md)
-- [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
 - [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
@@ -116,6 +112,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
 - [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
+- [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
+- [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
 - [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
 - [AAC with a spelled-out layout stayed silent after an outage of SRT](srt-forgot-a-spelled-out-layout.md)
 - [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
@@ -448,6 +446,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A standby at the primary's origin had no metrics, and paged as it took over](standby-in-the-primarys-series.md)
 - [A primary and its standby ended up on one origin](standby-on-one-origin.md)
 - [A backup whose feed was far behind replayed an old keyframe](starved-backup-replays-a-keyframe.md)
+- [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
 - [A viewer of a stopped layer passed over a keyframe](stopped-layer.md)
@@ -474,6 +473,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Positions were trusted across timelines](two-timelines.md)
 - [A sender without a priority showed pictures twice as it took over](two-ways-on-air.md)
 - [`no-repair` blamed a sender that was never asked](unasked-sender-blamed.md)
+- [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
 - [Nothing warned of uneven audio timestamps](uneven-audio-unnoticed.md)
 - [A log that nobody read stopped the node](unread-log.md)
 - [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)

@@ -1,6 +1,6 @@
 # The last step of a rotation voids the tickets of seated viewers
 
-State: open
+State: partly fixed
 
 Found by: a model tester of the tools (tools-6)
 
@@ -8,6 +8,11 @@ Found by: a model tester of the tools (tools-6)
 
 **Cause.** A ticket is signed at admission, and `ReadTicket` drops one whose secret has gone.
 
-**Fix.** None was tried, for lack of time. Tickets would have to be renewed during a rotation.
+**Fix.** A process keeps the ticket key of a removed secret for a ticket's life. A ticket that only such a key verifies opens the failover seats, and vouches for no token.
 
-**Test.** `TestAViewerKeepsItsFailoverSeatThroughARotation` is expected to fail.
+**Cost.** Whoever has a leaked secret can forge such a ticket until the doors restart, which the manual asks for after a leak. It takes a good token as well, unless the door is public.
+
+**Open.** A door that has restarted since step 3 does not have the key. Storing it would let the leak outlast that restart.
+The whole fix is for clients to renew their tickets during a rotation, which needs a new signal in the media. There was no time for that.
+
+**Test.** `TestAViewerKeepsItsFailoverSeatThroughARotation` and `TestATicketOfARemovedSecretCountsForADayAndVouchesForNoToken`. `TestAViewerKeepsItsFailoverSeatAtADoorThatStartsAfterARotation` is expected to fail.

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/fleet"
@@ -38,6 +39,7 @@ type Config struct {
 	Hints           func() []placement.Candidate               // the tree's sample of edges
 	Homes           func(signal.WatchRequest) []affinity.Group // the edges on which a viewer belongs, if not on any
 	Unaccounted     func(edge string) bool                     // whether it might have room though the hints do not say so
+	FedAt           func() mono.Time                           // when the source of the hints last reached an origin
 	Draining        func() bool
 	HasFleetsSecret func() bool // whether the node is known to have the secret that its fleet signs with
 	MayLackMembers  func() bool // whether nodes may be running that Members does not name
@@ -70,8 +72,8 @@ func New(config Config) *Door {
 		d.prefix = base.EscapedPath()
 	}
 	d.lineup = newLineup(d.askForStreams)
-	d.edges = d.newPool(fleet.Edge, config.Hints, config.Unaccounted)
-	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil }, func(string) bool { return false })
+	d.edges = d.newPool(fleet.Edge, config.Hints, config.Unaccounted, config.FedAt)
+	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil }, func(string) bool { return false }, nil)
 
 	whip := resource{http.MethodPost: d.publish, http.MethodGet: d.checkSender, http.MethodOptions: d.tellSenderOfICEServers}
 	whep := resource{http.MethodPost: d.watch, http.MethodGet: describeWHEPEndpoint, http.MethodOptions: d.tellViewerOfICEServers}

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/signal"
@@ -16,7 +17,7 @@ import (
 // tree's hints, from this zone and again from all. A small fleet is seen whole.
 const membersSampled = 8
 
-func (d *Door) newPool(role fleet.Role, hints func() []placement.Candidate, unaccounted func(string) bool) *placement.Pool {
+func (d *Door) newPool(role fleet.Role, hints func() []placement.Candidate, unaccounted func(string) bool, fedAt func() mono.Time) *placement.Pool {
 	return placement.NewPool(placement.Config{
 		Role:       string(role),
 		Candidates: func() []placement.Candidate { return d.candidates(role, hints()) },
@@ -30,7 +31,7 @@ func (d *Door) newPool(role fleet.Role, hints func() []placement.Candidate, unac
 			return loadCall.Call(ctx, d.config.Calls, node, role)
 		},
 		Credited:    role == fleet.Edge,
-		Unaccounted: unaccounted, Log: d.config.Log,
+		Unaccounted: unaccounted, FedAt: fedAt, Log: d.config.Log,
 	})
 }
 

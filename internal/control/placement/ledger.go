@@ -182,8 +182,11 @@ func (l *ledger) mayOnlyBeSlow(now mono.Time, candidates []Candidate, offer *Off
 	defer l.mu.Unlock()
 	return slices.ContainsFunc(candidates, func(c Candidate) bool {
 		e, limit := l.entries[c.Name], farPatience
-		if e == nil || !e.silent || e.stopped {
+		if e == nil || !e.silent {
 			return false
+		}
+		if e.stopped { // the tree is about to show whether it has died, or only rejects this door
+			return c.At <= e.silentSince && !e.seemsDead(now, c) && c.Load != nil && e.hasRoom(now, c.Load, offer)
 		}
 		if e.noteSignOfLife(now, c); e.wasDead {
 			return false
@@ -196,20 +199,20 @@ func (l *ledger) mayOnlyBeSlow(now mono.Time, candidates []Candidate, offer *Off
 }
 
 // silentLoads returns the latest loads of the candidates that fail to answer, by name. A load is nil if none is known.
-func (l *ledger) silentLoads(now mono.Time, candidates []Candidate) map[string]*signal.Load {
+// A node's last reply no longer counts once it seems dead, if the door has been fed since it fell silent.
+func (l *ledger) silentLoads(now, fedAt mono.Time, candidates []Candidate) map[string]*signal.Load {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	loads := map[string]*signal.Load{}
 	for _, candidate := range candidates {
 		if e := l.entries[candidate.Name]; e != nil && e.silent && !candidate.Own {
-			if e.seemsDead(now, candidate) {
+			dead := e.seemsDead(now, candidate)
+			if loads[candidate.Name] = nil; dead {
 				candidate.Load = nil
 			}
-			load := e.latest(now, candidate)
-			if load != nil {
-				load = new(*load)
+			if load := e.latest(now, candidate); load != nil && (!dead || fedAt <= e.silentSince) {
+				loads[candidate.Name] = new(*load)
 			}
-			loads[candidate.Name] = load
 		}
 	}
 	return loads

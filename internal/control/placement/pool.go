@@ -36,6 +36,8 @@ type Config struct {
 	Probe func(ctx context.Context, node string) (signal.Load, error)
 	// Unaccounted reports whether a node might have room although no hint says so, because the door has lost its feed.
 	Unaccounted func(node string) bool
+	// FedAt returns when the source of the hints last reached an origin. It is nil if there are no hints.
+	FedAt func() mono.Time
 	// Credited says that the nodes give out credits. Until one has given some, it is sent one offer at a time.
 	Credited bool
 	Log      *slog.Logger
@@ -55,6 +57,9 @@ type Pool struct {
 
 // NewPool returns a pool that knows nothing yet.
 func NewPool(config Config) *Pool {
+	if config.FedAt == nil {
+		config.FedAt = func() mono.Time { return 0 }
+	}
 	return &Pool{
 		config:   config,
 		ledger:   ledger{entries: map[string]*entry{}, credited: config.Credited},

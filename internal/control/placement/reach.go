@@ -30,7 +30,7 @@ func (p *Pool) outOfReach(tried []string, better func(signal.Load) bool, isFull 
 		candidates = append(candidates, find(candidates, name)) // a large fleet's next sample may lack it
 	}
 	var wanted, unknown []string
-	for name, load := range p.ledger.silentLoads(mono.Now(), candidates) {
+	for name, load := range p.ledger.silentLoads(mono.Now(), p.config.FedAt(), candidates) {
 		switch {
 		case load != nil && better(*load):
 			wanted = append(wanted, name)

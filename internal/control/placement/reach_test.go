@@ -273,7 +273,7 @@ func TestALoadThatHasLeftTheLedgerDoesNotChange(t *testing.T) {
 	l, now := ledger{entries: map[string]*entry{}}, mono.Now()
 	l.heard(now, "edge", signal.Load{Viewers: 1})
 	l.missed(now, "edge", now)
-	load := l.silentLoads(now, []Candidate{{Name: "edge"}})["edge"]
+	load := l.silentLoads(now, 0, []Candidate{{Name: "edge"}})["edge"]
 	l.heard(now, "edge", signal.Load{Viewers: 2})
 	if load == nil || load.Viewers != 1 {
 		t.Errorf("the load is %+v, want the one with 1 viewer", load)

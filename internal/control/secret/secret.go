@@ -59,6 +59,7 @@ func (d *derived) name() string { return hex.EncodeToString(d[naming][:8]) }
 type Ring struct {
 	path    string // empty unless the ring was loaded from a file
 	secrets atomic.Pointer[[]derived]
+	retired atomic.Pointer[[]retiredKey] // the newest first
 	// inForce and lastRead are the file's secrets as they are written. They belong to Reload.
 	inForce, lastRead []string
 }
@@ -84,6 +85,7 @@ func (r *Ring) use(secrets []string) (err error) {
 			return err
 		}
 	}
+	r.retire(keys)
 	r.inForce = secrets
 	r.secrets.Store(&keys)
 	return nil

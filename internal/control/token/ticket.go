@@ -94,11 +94,22 @@ func SignTicket(ring *secret.Ring, ticket, last Ticket, now time.Time) (string, 
 }
 
 // ReadTicket returns the ticket, or the zero Ticket unless it is good for the broadcast and its holder is not revoked.
+//
+// A seated viewer cannot renew its ticket, so that outlives the secret which signed it. It then vouches for no token, since that secret may have leaked.
 func (v Verifier) ReadTicket(text, broadcast string, now time.Time) Ticket {
 	var claims ticketClaims
-	if text == "" || verify(v.Ring, secret.Tickets, text, &claims, now) != nil ||
-		claims.Broadcast != broadcast || v.CheckHolder(claims.Holder) != nil {
+	signedWith := func(keys [][]byte) bool {
+		return len(keys) > 0 && verify(func() [][]byte { return keys }, text, &claims, now) == nil
+	}
+	if text == "" {
 		return Ticket{}
+	}
+	inForce := signedWith(v.Ring.Keys(secret.Tickets))
+	if !inForce && !signedWith(v.Ring.RetiredTicketKeys(now.Add(-ticketLife))) || claims.Broadcast != broadcast || v.CheckHolder(claims.Holder) != nil {
+		return Ticket{}
+	}
+	if !inForce {
+		claims.Holder = signal.Holder{}
 	}
 	claims.brief = claims.ExpiresAt.Sub(now) > ticketLife-briefStay
 	if !claims.brief {

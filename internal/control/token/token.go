@@ -92,7 +92,7 @@ func (v Verifier) Read(token string, wanted Scope, now time.Time) (Scope, signal
 
 func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt.ParserOption) (Scope, signal.Holder, error) {
 	var claims tokenClaims
-	err := verify(v.Ring, secret.Tokens, token, &claims, now, options...)
+	err := verify(func() [][]byte { return keysFor(v.Ring, &claims) }, token, &claims, now, options...)
 	holder := holderOf(token, claims.Subject)
 	mistyped, _ := errors.AsType[*json.UnmarshalTypeError](err)
 	early := errors.Is(err, jwt.ErrTokenNotValidYet) // it is well signed, and is told to wait only if nothing else is wrong
@@ -130,12 +130,20 @@ func sign(ring *secret.Ring, purpose secret.Purpose, claims jwt.Claims) (string,
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(ring.Keys(purpose)[0])
 }
 
-func verify(ring *secret.Ring, purpose secret.Purpose, text string, claims jwt.Claims, now time.Time, options ...jwt.ParserOption) error {
+// verify reads the claims, and then checks their signature against the keys.
+func verify(keys func() [][]byte, text string, claims jwt.Claims, now time.Time, options ...jwt.ParserOption) error {
 	// Even strict base64 skips line ends, which would give one token many fingerprints.
 	if strings.ContainsAny(text, "\r\n") {
 		return jwt.ErrTokenMalformed
 	}
-	_, err := jwt.ParseWithClaims(text, claims, func(*jwt.Token) (any, error) { return keysFor(ring, purpose, claims), nil }, append(options,
+	keySet := func(*jwt.Token) (any, error) {
+		var set jwt.VerificationKeySet
+		for _, key := range keys() {
+			set.Keys = append(set.Keys, key)
+		}
+		return set, nil
+	}
+	_, err := jwt.ParseWithClaims(text, claims, keySet, append(options,
 		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
 		jwt.WithStrictDecoding(),
 		jwt.WithExpirationRequired(),
@@ -144,15 +152,12 @@ func verify(ring *secret.Ring, purpose secret.Purpose, text string, claims jwt.C
 }
 
 // keysFor returns the keys that may have signed these claims. A ticketing site's key is among them only if they ask to watch.
-func keysFor(ring *secret.Ring, purpose secret.Purpose, claims jwt.Claims) (set jwt.VerificationKeySet) {
-	keys := ring.Keys(purpose)
-	if token, ok := claims.(*tokenClaims); ok && token.Action == Watch {
+func keysFor(ring *secret.Ring, claims *tokenClaims) [][]byte {
+	keys := ring.Keys(secret.Tokens)
+	if claims.Action == Watch {
 		keys = append(keys, ring.Keys(secret.WatchTokens)...)
 	}
-	for _, key := range keys {
-		set.Keys = append(set.Keys, key)
-	}
-	return set
+	return keys
 }
 
 // Bearer returns the token in a request's Authorization header, or "".

@@ -168,10 +168,15 @@ func (c *Cover) Worn() bool { return c.worn }
 // ForgetJumps notes that the viewer has had packets on every SSRC since the last takeover, so that the indexes can jump again.
 func (c *Cover) ForgetJumps() {
 	c.worn = false
+	c.changeLineup(func(l *Lineup) { l.Failures = 0 })
+}
+
+// changeLineup has the Service make a change soon.
+func (c *Cover) changeLineup(change func(*Lineup)) {
 	if owned := c.owned(); owned != nil {
 		c.leases.service.tasks.Put(func() {
 			l := *owned.lineup.Load()
-			l.Failures = 0
+			change(&l.Lineup)
 			owned.lineup.Store(&l)
 		})
 		c.leases.service.kick()

@@ -55,6 +55,15 @@ func (c *Cover) ExpectsBackup() bool {
 	return false
 }
 
+// Stock reports whether the session's client may not ask again.
+func (c *Cover) Stock() bool {
+	owned := c.owned()
+	return owned != nil && owned.lineup.Load().Stock
+}
+
+// MarkStock notes that the session's client may no longer be able to ask again.
+func (c *Cover) MarkStock() { c.changeLineup(func(l *Lineup) { l.Stock = true }) }
+
 // Interim reports whether the edge serves the session only until the one that its client has selected is back. The client's
 // feedback and checks then go to that one's address. It also reports whether the session can now go to an edge at which it may stay.
 func (c *Cover) Interim() (interim, over bool) {

@@ -93,17 +93,25 @@ func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
 	session := s.endpoint.sessions.withUfrag(ufrag)
 	if session == nil {
 		if password, ended := s.endpoint.ended.Load(string(ufrag)); ended {
-			s.respond(from, password.(string), stun.BindingError, stun.CodeForbidden)
+			if integrity := stun.NewShortTermIntegrity(password.(string)); integrity.Check(request) == nil {
+				s.respond(from, integrity, stun.BindingError, stun.CodeForbidden)
+			}
 		}
+		return
+	}
+	integrity := stun.NewShortTermIntegrity(session.local.Load().Password)
+	if integrity.Check(request) != nil {
 		return
 	}
 	kind, attribute := stun.BindingSuccess, stun.Setter(&stun.XORMappedAddress{IP: from.Peer.Addr().AsSlice(), Port: int(from.Peer.Port())})
 	if session.refusing.Load() {
 		kind, attribute = stun.BindingError, stun.CodeBadRequest
 	}
-	if s.respond(from, session.local.Load().Password, kind, attribute) {
-		s.route(now, from, session, request.Contains(stun.AttrUseCandidate))
+	// During a pause, each viewer has sent many checks. The answers to all at once would overflow the path, and it sends more anyway.
+	if s.notePause(mono.Now()); now >= s.staleUntil || !s.throttle.limited() || !session.checked.Load() || from.stream != nil {
+		s.respond(from, integrity, kind, attribute)
 	}
+	s.route(now, from, session, request.Contains(stun.AttrUseCandidate))
 }
 
 // route gives a session a path that has passed a check.
@@ -118,14 +126,11 @@ func (s *shard) route(now mono.Time, from path, session *Session, nominated bool
 	}
 }
 
-// respond answers the shard's request if that is signed with the password, and reports whether it did.
-func (s *shard) respond(to path, password string, kind stun.MessageType, attribute stun.Setter) bool {
-	integrity := stun.NewShortTermIntegrity(password)
-	if integrity.Check(&s.request) != nil || s.response.Build(&s.request, kind, attribute, integrity, stun.Fingerprint) != nil {
-		return false
+// respond answers the shard's request.
+func (s *shard) respond(to path, integrity stun.MessageIntegrity, kind stun.MessageType, attribute stun.Setter) {
+	if s.response.Build(&s.request, kind, attribute, integrity, stun.Fingerprint) == nil {
+		copy(s.queue(to, len(s.response.Raw)), s.response.Raw)
 	}
-	copy(s.queue(to, len(s.response.Raw)), s.response.Raw)
-	return true
 }
 
 // checked notes a path that has passed a check. Media follows the peer's latest nomination.

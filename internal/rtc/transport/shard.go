@@ -25,7 +25,11 @@ const (
 	largeCrowd = 800
 	longNap    = 2 * nap
 
-	longestRun = 4 * time.Millisecond // between two sleeps
+	longestRun  = 4 * time.Millisecond // between two sleeps
+	longestRest = time.Second
+
+	// A shard that reads standstill later than it meant to has been paused. It reads what came meanwhile within staleFor.
+	standstill, staleFor = 500 * time.Millisecond, 100 * time.Millisecond
 
 	// A pass reads and ticks only so much, so that neither starves the other.
 	batchesPerPass = 4
@@ -53,6 +57,8 @@ type shard struct {
 	pressure  pressure.Level // as of its last pass
 	wokeAt    mono.Time
 
+	readBy       mono.Time // when it means to read again at the latest
+	staleUntil   mono.Time // zero unless it is reading what came during a pause
 	promptedTill mono.Time // see mayPrompt
 
 	header            rtp.Header // scratch, like the two below
@@ -77,7 +83,11 @@ func (s *shard) run() {
 		start := mono.Now()
 		s.meter.began.Store(int64(start))
 		s.openMail(start)
+		s.notePause(start)
 		unread := s.read()
+		if !unread {
+			s.staleUntil = 0
+		}
 		if chore := s.endpoint.chore.Load(); chore != nil && s.crowded() {
 			(*chore)()
 		}
@@ -93,10 +103,19 @@ func (s *shard) run() {
 		s.meter.worked(s, start, now)
 		due := max(s.timers.next(), s.throttle.freeAt, s.throttle.turnAt)
 		s.meter.due.Store(int64(due))
+		s.notePause(now)
+		s.readBy = now.Add(min(max(due.Sub(now), 0), longestRest))
 		if idle := due.Sub(now); !unread && idle > 0 && !s.stopped {
 			s.rest(idle)
 			s.wokeAt = mono.Now()
 		}
+	}
+}
+
+// notePause notices if the shard has been paused since it last looked.
+func (s *shard) notePause(now mono.Time) {
+	if s.readBy != 0 && now.Sub(s.readBy) > standstill {
+		s.readBy, s.staleUntil = now, now.Add(staleFor)
 	}
 }
 
@@ -118,7 +137,7 @@ func (s *shard) rest(idle time.Duration) {
 	case s.crowded():
 		s.socket.Nap(nap)
 	default:
-		s.socket.Wait(min(idle, time.Second))
+		s.socket.Wait(min(idle, longestRest))
 	}
 }
 

@@ -25,9 +25,17 @@ func (c *cluster) rotateSecret() {
 
 func TestAViewerKeepsItsFailoverSeatThroughARotation(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, `the mover got 503 full`) {
-		return
+	moveAfterARotation(t, false)
+}
+
+func TestAViewerKeepsItsFailoverSeatAtADoorThatStartsAfterARotation(t *testing.T) {
+	t.Parallel()
+	if !testkit.ExpectFailure(t, `the mover got 503 full`) {
+		moveAfterARotation(t, true)
 	}
+}
+
+func moveAfterARotation(t *testing.T, newDoor bool) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		fourSeats := func(c *Config) { c.Seats, c.Public = 4, true }
@@ -39,7 +47,9 @@ func TestAViewerKeepsItsFailoverSeatThroughARotation(t *testing.T) {
 		for range 8 {
 			ticket = c.sit(door, "/whep/cup/game").header.Get("Spillway-Ticket")
 		}
-		c.rotateSecret()
+		if c.rotateSecret(); newDoor {
+			door = c.add("door", "door", func(c *Config) { c.Public = true })
+		}
 		if r := c.do(http.MethodPost, door.self.URL+"/whep/cup/game?ticket="+ticket, viewerOffer, "Content-Type", "application/sdp"); r.status != http.StatusCreated {
 			t.Errorf("the mover got %d %s", r.status, r.reason)
 		}
@@ -48,9 +58,6 @@ func TestAViewerKeepsItsFailoverSeatThroughARotation(t *testing.T) {
 
 func TestOurClientsOutlastARollingRestartAfterARotation(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, `a viewer ended: .*unauthorized`) {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		door := c.add("origin", "origin")
@@ -63,6 +70,7 @@ func TestOurClientsOutlastARollingRestartAfterARotation(t *testing.T) {
 			addEdge(i)
 		}
 		c.publish(door, "game", 0)
+		time.Sleep(2 * time.Second) // until the edges have met, our clients get no backups
 		ended := make(chan error, 3)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
