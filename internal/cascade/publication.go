@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -13,13 +14,25 @@ import (
 const maxOrdersAge = 20 * time.Millisecond
 
 // Publication is one sender's session at its origin. Its methods may be called from any goroutine.
+// Only Approach waits for the tree's turn. A shard that did so would leave hundreds of senders unread.
 type Publication struct {
 	node   *Node
 	stream media.StreamID
 	inner  *election.Sender
+	number int64 // the sender's
 
-	orders    election.Orders // the latest; they belong to the caller of Poll
-	orderedAt mono.Time
+	keyframes atomic.Int64                     // how many have been delivered
+	question  atomic.Pointer[election.Sending] // of a Poll that waits for the turn
+	answer    atomic.Pointer[orders]           // to the last such
+	passedOn  int64                            // the keyframes that the tree has had; it belongs to the turn
+	latest    orders                           // it belongs to the caller of Poll
+}
+
+// orders are what the election said at one moment.
+type orders struct {
+	election.Orders
+	at        mono.Time
+	keyframes int64 // those that it had been given
 }
 
 // TakesSenders reports whether the origin is ready, or may be the last node alive.
@@ -41,7 +54,12 @@ func (n *Node) Resume(stream media.StreamID, rank signal.Rank, past signal.Past)
 	}
 	p := &Publication{node: n, stream: stream}
 	var err error
-	if n.locked(func(now mono.Time) { p.inner, err = n.origin.Publish(now, n.config.WallClock(), stream, rank, past) }); err != nil {
+	n.locked(func(now mono.Time) {
+		if p.inner, err = n.origin.Publish(now, n.config.WallClock(), stream, rank, past); err == nil {
+			p.number = p.inner.Number()
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	return p, nil
@@ -49,8 +67,8 @@ func (n *Node) Resume(stream media.StreamID, rank signal.Rank, past signal.Past)
 
 // Name gives the session's name, by which the sender's later sessions will refer to its first. It returns the sender's number.
 func (p *Publication) Name(session string) (number int64) {
-	p.node.locked(func(mono.Time) { number = p.inner.Name(session) })
-	return number
+	p.node.handOver(func(mono.Time, time.Time) { p.inner.Name(session) })
+	return p.number
 }
 
 // Approach reports whether the sender's handshake must wait, as election.Sender.Approach does.
@@ -61,66 +79,90 @@ func (p *Publication) Approach() (waits bool) {
 }
 
 // Deliver takes the sender's next frame, as election.Sender.Deliver does. The frame is the publication's from then on.
-// It never waits for the turn: whoever has that passes the frame on.
 func (p *Publication) Deliver(frame *media.Frame, captured mono.Time) {
-	p.node.frames.Put(delivery{p.inner, frame, captured})
-	if p.node.turn.TryLock() {
-		p.node.endTurn()
+	if frame.Key && frame.Track != media.Audio {
+		p.keyframes.Add(1)
+	}
+	keyframes := p.keyframes.Load()
+	p.node.handOver(func(now mono.Time, wall time.Time) {
+		p.inner.Deliver(now, wall, frame, captured)
+		p.passedOn = keyframes
+	})
+}
+
+// errand is a sender's call into the tree.
+type errand func(now mono.Time, wall time.Time)
+
+// handOver runs an errand if the turn is free, and otherwise leaves it to whoever has the turn. Errands keep their order.
+func (n *Node) handOver(e errand) {
+	n.errands.Put(e)
+	if n.turn.TryLock() {
+		n.endTurn()
 	}
 }
 
-// delivery is a frame that waits for the turn.
-type delivery struct {
-	sender   *election.Sender
-	frame    *media.Frame
-	captured mono.Time
-}
-
-// passOnFrames gives the waiting frames to the tree, and their chunks to the outbox. The caller has the turn.
-func (n *Node) passOnFrames() {
-	waiting := n.frames.Take()
+// runErrands runs the waiting errands, and gives their frames' chunks to the outbox. The caller has the turn.
+func (n *Node) runErrands() (took time.Duration) {
+	waiting := n.errands.Take()
 	if len(waiting) == 0 {
-		return
+		return 0
 	}
 	now, wall := mono.Now(), n.config.WallClock()
-	for _, d := range waiting {
-		d.sender.Deliver(now, wall, d.frame, d.captured)
+	for _, e := range waiting {
+		e(now, wall)
 	}
 	if !n.origin.Push() {
 		n.socket.Wake()
 	}
 	n.links.outbox.Flush(now)
-	n.load.tree.Add(int64(mono.Now().Sub(now)))
+	return mono.Now().Sub(now)
 }
 
 // Poll says what the origin must do about the sender. Call it every few milliseconds, from one goroutine at a time.
-// Rather than wait for the turn, it repeats orders that are less than maxOrdersAge old.
+// While another has the turn, it repeats the latest orders, less what may no longer hold.
 func (p *Publication) Poll(sending election.Sending) election.Orders {
 	n := p.node
 	if !n.turn.TryLock() {
-		if mono.Now().Sub(p.orderedAt) < maxOrdersAge && p.orders.Wanted == 0 { // a keyframe may just have met that want
-			return p.orders
-		}
-		n.turn.Lock()
+		return p.pollLater(sending)
 	}
 	defer n.endTurn()
-	n.passOnFrames()
-	p.orderedAt = mono.Now()
-	if p.orders = p.inner.Poll(p.orderedAt, n.config.WallClock(), sending); n.origin.HasNews() {
+	n.load.tree.Add(int64(n.runErrands()))
+	if p.latest = p.poll(mono.Now(), n.config.WallClock(), sending); n.origin.HasNews() {
 		n.socket.Wake()
 	}
-	p.orders.MostWatched = n.origin.MostWatched(p.stream)
-	return p.orders
+	return p.latest.Orders
+}
+
+// poll asks the election. The caller has the turn.
+func (p *Publication) poll(now mono.Time, wall time.Time, sending election.Sending) orders {
+	given := p.inner.Poll(now, wall, sending)
+	given.MostWatched = p.node.origin.MostWatched(p.stream)
+	return orders{given, now, p.passedOn}
+}
+
+// pollLater leaves the question to whoever has the turn, and makes do with the last answer.
+func (p *Publication) pollLater(sending election.Sending) election.Orders {
+	if p.question.Swap(&sending) == nil {
+		p.node.handOver(func(now mono.Time, wall time.Time) { p.answer.Store(new(p.poll(now, wall, *p.question.Swap(nil)))) })
+	}
+	if answer := p.answer.Swap(nil); answer != nil && answer.at >= p.latest.at {
+		p.latest = *answer
+	}
+	given := p.latest.Orders
+	if p.latest.keyframes != p.keyframes.Load() {
+		given.Wanted = 0 // a keyframe may have met that want
+	}
+	if mono.Now().Sub(p.latest.at) >= maxOrdersAge {
+		given.MayAsk, given.Wanted, given.Settled = false, 0, 0
+	}
+	return given
 }
 
 // Paused returns the longest that the process has stood still since the publication was reserved.
-func (p *Publication) Paused() (pause time.Duration) {
-	p.node.locked(func(now mono.Time) { pause = p.inner.Paused(now) })
-	return pause
-}
+func (p *Publication) Paused() time.Duration { return p.inner.Paused(mono.Now()) }
 
 // End withdraws the publication.
 func (p *Publication) End() {
-	p.node.locked(p.inner.End)
+	p.node.handOver(func(now mono.Time, _ time.Time) { p.inner.End(now) })
 	p.node.socket.Wake()
 }

@@ -79,27 +79,19 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	}
 	defer done()
 
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	switch {
-	case o.refusing:
-		return signal.Grant{}, signal.Refuse(signal.Draining, "this origin is draining")
-	case !o.config.Cascade.TakesSenders():
-		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is not ready for senders")
-	case len(o.sessions) == MaxSenders:
-		return signal.Grant{}, signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxSenders)
-	case o.hasPartner(request):
-		return signal.Grant{}, signal.Refuse(signal.Unavailable, "the sender is to keep apart, and this origin has another of its stream")
-	}
-	if err := o.endings.take(mono.Now(), request); err != nil {
-		return signal.Grant{}, err
-	}
-	if err := o.checkLoad(mono.Now(), request); err != nil {
+	// Shards take the origin's lock, so it is not held while the offer waits for the tree.
+	if err := o.checkOffer(request, o.config.Cascade.TakesSenders()); err != nil {
 		return signal.Grant{}, err
 	}
 	publication, err := o.config.Cascade.Resume(request.Stream, request.Rank, request.Past)
 	if err != nil {
 		return signal.Grant{}, err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.refusing {
+		publication.End()
+		return signal.Grant{}, errDraining
 	}
 	reader := &senderReader{turns: o.readTurns, newUntil: mono.Now().Add(newcomerTime), busy: &o.meter.reading}
 	s := newSender(request, offered, publication, reader, mono.Now, o.config.Log)
@@ -123,6 +115,28 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	o.sessions[s] = session
 	o.sessionCount.Add(1)
 	return signal.Grant{Session: session.ID(), Resume: past.Resume(), Answer: offered.Answer(offer.NearestFirst(session.Local(), request.From))}, nil
+}
+
+var errDraining = signal.Refuse(signal.Draining, "this origin is draining")
+
+// checkOffer returns the refusal of an offer that the origin cannot take, or nil. Ready says whether the tree takes senders.
+func (o *Origin) checkOffer(request signal.PublishRequest, ready bool) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case o.refusing:
+		return errDraining
+	case !ready:
+		return signal.Refuse(signal.Unavailable, "this origin is not ready for senders")
+	case len(o.sessions) == MaxSenders:
+		return signal.Refuse(signal.Full, "this origin has its limit of %d senders", MaxSenders)
+	case o.hasPartner(request):
+		return signal.Refuse(signal.Unavailable, "the sender is to keep apart, and this origin has another of its stream")
+	}
+	if err := o.endings.take(mono.Now(), request); err != nil {
+		return err
+	}
+	return o.checkLoad(mono.Now(), request)
 }
 
 // hasPartner reports whether a sender from which this one is to keep apart is here. Unless it is named, it must be able to carry the stream, or have only just come.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/media"
 )
@@ -19,7 +20,7 @@ const (
 	MaxStreams = 4096
 	// MaxRecords is the most streams that a node remembers, unless more are in use. The longest idle is forgotten first.
 	MaxRecords = 2 * MaxStreams
-	// repeatFor is how long a changed record goes up in every report, in case some are lost.
+	// repeatFor is how long a changed record is repeated in the reports, in case some are lost.
 	repeatFor = time.Second
 	// recordsPerRound is how many other records go up in a report, each in its turn.
 	recordsPerRound = 8
@@ -43,6 +44,7 @@ type Record struct {
 	ClaimedAt mono.Time // when the node last heard of a sender that is waiting to go on air
 
 	changedAt mono.Time // when the parents last had to be told
+	untold    bool      // no round has told them yet
 	usedAt    mono.Time // when a part of the node last needed it
 	slot      int       // its row in every Table
 	pins      int
@@ -58,7 +60,7 @@ type Span struct {
 // Hear merges what another node knew at sentAt.
 func (r *Record) Hear(now, sentAt mono.Time, heard *wire.Heard) {
 	if cmp.Or(heard.Epoch.Compare(r.Epoch), cmp.Compare(heard.Cutoff, r.Cutoff)) > 0 {
-		r.Epoch, r.Cutoff, r.changedAt = heard.Epoch, heard.Cutoff, now
+		r.Epoch, r.Cutoff, r.changedAt, r.untold = heard.Epoch, heard.Cutoff, now, true
 	}
 	r.Reach(sentAt.Add(-heard.Age), heard.Position)
 }
@@ -66,12 +68,19 @@ func (r *Record) Hear(now, sentAt mono.Time, heard *wire.Heard) {
 // HearOffer is Hear for a publication that a parent offers. If that is out of date, the parents are told.
 func (r *Record) HearOffer(now, sentAt mono.Time, offered *wire.Heard) {
 	if r.Hear(now, sentAt, offered); r.Overtakes(offered.Epoch, offered.Position) {
-		r.changedAt = now
+		r.Repeat(now)
 	}
 }
 
-// Repeat has the record go up in every report for a while, as if it had changed.
-func (r *Record) Repeat(now mono.Time) { r.changedAt = now }
+// Repeat has the record go up in the reports for a while, as if it had changed.
+func (r *Record) Repeat(now mono.Time) {
+	r.changedAt, r.untold = now, r.untold || now.Sub(r.changedAt) >= repeatFor
+}
+
+// Heard describes the record to a parent.
+func (r *Record) Heard(now mono.Time) wire.Heard {
+	return wire.Heard{Stream: r.Stream, Epoch: r.Epoch, Cutoff: r.Cutoff, Position: r.Position, Age: now.Sub(r.PositionAt)}
+}
 
 // Reach notes a position that seems to have been live at the given time. The message may have waited in a socket through
 // a pause, so the position is dated no later than the timeline can have got there. A sender may run a sixteenth slow.
@@ -115,7 +124,7 @@ type Catalog struct {
 	now      mono.Time
 	records  []*Record // a slice, so that a simulated run repeats exactly
 	byStream map[media.StreamID]*Record
-	turn     int
+	round    int
 }
 
 // Records returns every record, oldest first. The caller must not change the slice.
@@ -170,19 +179,29 @@ func (c *Catalog) idleSince(r *Record) mono.Time {
 	return max(r.PositionAt, r.usedAt)
 }
 
-// Heard lists the records for a report: those that have lately changed, and those whose turn it is.
-func (c *Catalog) Heard(now mono.Time) (heard []wire.Heard) {
+// Heard lists the records for a report: those that have just changed, those whose turn it is, and a ration of those that changed lately.
+func (c *Catalog) Heard(now mono.Time, brief bool) (heard []wire.Heard) {
+	var repeats []*Record
 	for i := range c.records {
-		r := c.records[(c.turn+i)%len(c.records)]
-		if i < recordsPerRound || now.Sub(r.changedAt) < repeatFor {
-			heard = append(heard, wire.Heard{Stream: r.Stream, Epoch: r.Epoch, Cutoff: r.Cutoff, Position: r.Position, Age: now.Sub(r.PositionAt)})
+		if r := c.records[(c.round*recordsPerRound+i)%len(c.records)]; i < recordsPerRound || r.untold {
+			heard = append(heard, r.Heard(now))
+		} else if now.Sub(r.changedAt) < repeatFor {
+			repeats = append(repeats, r)
 		}
+	}
+	for _, r := range hop.Ration(repeats, c.round, brief) {
+		heard = append(heard, r.Heard(now))
 	}
 	return heard
 }
 
-// NextRound gives other records their turn.
-func (c *Catalog) NextRound() { c.turn = (c.turn + recordsPerRound) % max(len(c.records), 1) }
+// NextRound says that a round's reports have gone, and gives other records their turn.
+func (c *Catalog) NextRound() {
+	c.round++
+	for _, r := range c.records {
+		r.untold = false
+	}
+}
 
 // Table holds one part's own state for each record, and forgets it with the record. Its zero value is empty.
 type Table[T any] struct{ rows []row[T] }

@@ -50,6 +50,9 @@ func (d *Children) takeHello(now mono.Time, c *child, hello *wire.Hello) {
 	refusal := d.mismatch(hello)
 	if refusal == "" {
 		// It gets no answer, rather than a refusal, so that it goes on asking and gets in the moment that the relays fall silent.
+		if tier == topology.Edge && !own && d.overworked(now) && d.leavesEdgesToRelays(now) {
+			return
+		}
 		if d.isStray(now, tier, own) && d.strayMustWait(now, c) {
 			d.warnings.Do(func() {
 				d.log.Warn("an edge that has no relay must wait, since this origin feeds enough such", "child", hello.Name, "limit", MaxStrays)
@@ -135,9 +138,12 @@ func (d *Children) ShedStrays(now mono.Time) {
 		return
 	}
 	q.shedAt = now
-	surplus := min(d.remoteEdges()-MaxStrays, 1+d.remoteEdges()/8)
+	surplus, crowded := min(d.remoteEdges()-MaxStrays, 1+d.remoteEdges()/8), d.leavesEdgesToRelays(now)
+	if crowded {
+		surplus = 1 + d.remoteEdges()/2
+	}
 	for _, c := range slices.Backward(d.all) {
-		if surplus > 0 && d.isStray(now, c.tier, c.own) {
+		if surplus > 0 && (crowded && c.tier == topology.Edge && !c.own || d.isStray(now, c.tier, c.own)) {
 			surplus--
 			d.dismiss(c, "the origin has no processor time for so many edges without a relay")
 		}

@@ -39,7 +39,7 @@ func (d *Children) takes(c *child, r *catalog.Record, what wire.Scope) bool {
 }
 
 func (d *Children) takesAll(c *child, what wire.Scope) bool {
-	return !d.feeds.Selective() || c.scope >= what || what == wire.AllOffers && d.lacksArbiters
+	return !d.feeds.Selective() || c.scope >= what || what == wire.AllOffers && d.mustArbitrate(c)
 }
 
 // Unwatched reports whether the node feeds children, and none of them names a stream, so that no edge carries it.
@@ -81,8 +81,8 @@ func (d *Children) Send(now mono.Time, beat, round bool) {
 		}
 		if c.offersDue = c.offersDue || news; c.greeted && c.pacer.Due(now, round || beat && c.active, news || c.beatDue) {
 			if common == nil {
-				d.lacksArbiters = d.self.Tier == topology.Origin && d.count(func(c *child) bool { return c.arbiter && c.inTouch(now) }) == 0
-				common = &commonBeat{Beat: wire.Beat{Arbitrate: d.lacksArbiters, Selective: d.feeds.Selective(), Children: d.count((*child).fed)}}
+				d.reviewArbiters(now)
+				common = &commonBeat{Beat: wire.Beat{Selective: d.feeds.Selective(), Children: d.count((*child).fed)}}
 				d.owner.FillBeat(now, &common.Beat)
 			}
 			d.sendBeat(now, c, common, round)
@@ -135,6 +135,16 @@ func encoded(entries []feed.Entry) [][]byte {
 	return chunks
 }
 
+// sendPulse sends a beat without its lists. Since that lacks the offers, the child does not count as fed by it.
+func (d *Children) sendPulse(now mono.Time, c *child, beat *wire.Beat, streams int) {
+	beat.Offers, beat.Served, beat.Asks, beat.Claims, beat.Audiences = nil, nil, nil, nil, nil
+	beat.Publications, beat.Directory, beat.Partial = streams, d.feeds.Directory.Version(), true
+	c.beatDue, c.briefed, c.offersDue = false, false, true
+	c.pacer.Sent(now, streams)
+	c.protection.endBlock()
+	d.port.Write(c.link, beat)
+}
+
 // sendBeat sends a child its part of what is common to all. Between rounds, a child with many streams is told only what has changed.
 func (d *Children) sendBeat(now mono.Time, c *child, common *commonBeat, round bool) {
 	streams := len(c.wants.ordered)
@@ -144,6 +154,12 @@ func (d *Children) sendBeat(now mono.Time, c *child, common *commonBeat, round b
 	brief := !round && c.briefed && d.feeds.Selective() && streams >= hop.ManyStreams
 	beat := common.Beat
 	beat.Echo, beat.Held, beat.Full, beat.Sent = c.clock, now.Sub(c.heardAt), c.full, c.flow.sent
+	beat.Arbitrate = d.mustArbitrate(c)
+	// A child that is behind with its beats discards them. More of the same size would keep it behind.
+	if c.deaf && d.feeds.Selective() && streams >= hop.ManyStreams {
+		d.sendPulse(now, c, &beat, streams)
+		return
+	}
 	if c.active && round || c.beatDue {
 		beat.Loads = d.edges.ForChildren(now, c.zone)
 	}

@@ -110,10 +110,11 @@ type Children struct {
 	uplink uplink
 	work   work
 
-	originZones   []string  // at an origin: the zones that have one
-	lacksArbiters bool      // it is an origin, and every child must arbitrate
-	announced     int64     // the directory's version at the last call of Send
-	roundAt       mono.Time // when the latest round began
+	originZones  []string      // at an origin: the zones that have one
+	drafted      topology.Tier // at an origin that lacks arbiters: the lowest tier that must arbitrate
+	relayHeardAt mono.Time
+	announced    int64     // the directory's version at the last call of Send
+	roundAt      mono.Time // when the latest round began
 
 	offers, someOffers []wire.Offer // reused
 }
@@ -181,6 +182,10 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 		d.owner.ChildLeft()
 	}
 	c.heardAt, c.clock, c.rtt = now, report.Clock, report.RTT
+	if c.tier == topology.Relay {
+		d.relayHeardAt = now
+	}
+	c.beatDue = c.beatDue || c.deaf && !report.Deaf && !c.briefed
 	c.trunk, c.drained, c.deaf, c.score = report.Trunk, report.Drained, report.Deaf, report.Streams
 	c.flow.sample(report, d.port.Lateness.InRoundTrip())
 	d.reviewProtection(c, report)

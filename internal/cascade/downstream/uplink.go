@@ -73,11 +73,14 @@ func (f *flow) sample(report *wire.Report, late time.Duration) {
 	}
 	f.leastRTT = min(report.RTT, f.leastRTT+span/100) // it rises, since a path may get longer
 	sent, received, lost := float64(f.sent-last.sent), float64(report.Received-last.received), float64(report.Lost-last.lost)
+	if report.Dropping {
+		received, lost = sent, 0
+	}
 	f.sendRate, f.arriveRate, f.judged = sent/span.Seconds(), received/span.Seconds(), sent >= minSampleChunks
 	f.suffers = lost > heavyLoss*(received+lost) || report.RTT-report.Late-late > f.leastRTT+hop.StandingQueue
 	if sent > 0 {
 		f.loss += (min(max(lost, 0)/sent, 1) - f.loss) * min(sent/lossMemory, 1)
-		if f.clean++; lost > 0 || f.suffers {
+		if f.clean++; lost > 0 || f.suffers || report.Dropping {
 			f.clean = 0
 		}
 	}

@@ -3,6 +3,7 @@ package election
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -17,8 +18,8 @@ import (
 const (
 	// standbyLife is how long an arbiter repeats that a sender with a priority is standing by.
 	standbyLife = 250 * time.Millisecond
-	// In a selective fleet, an origin hears of an uncontested stream once in refreshInterval. It hears
-	// of one in every report for newsLife after a change, and for askLife after it has asked.
+	// In a selective fleet, an origin hears of an uncontested stream once in refreshInterval. Word of
+	// a change is repeated for newsLife, and word of a stream that it has asked for goes in every round for askLife.
 	refreshInterval, newsLife, askLife = time.Second, 2 * time.Second, time.Second
 )
 
@@ -28,6 +29,7 @@ type Arbiter struct {
 	bidLife time.Duration
 	ballots catalog.Table[ballot]
 	round   int
+	inRound bool         // the present reports are those of a round
 	list    []wire.OnAir // reused
 
 	notable  []notable
@@ -43,6 +45,7 @@ type ballot struct {
 
 	summary   summary // of the stream when it was last looked at
 	changedAt mono.Time
+	urgent    bool                 // it has a new publication, end, bid or ask, of which no round has told yet
 	anyAskAt  mono.Time            // the latest of the next, which spares most streams a look-up
 	askedAt   map[string]mono.Time // by origin
 }
@@ -69,7 +72,7 @@ func (a *Arbiter) TakeClaim(now mono.Time, claim wire.Claim) {
 	}
 	if lapsed := b.bid.Session == 0 || now.Sub(b.bidAt) >= a.bidLife; claim.Session != 0 && (lapsed || claim.Beats(b.bid)) {
 		if lapsed || claim.Bid != b.bid {
-			a.feeds.Catalog.NewsForOrigins = true
+			a.feeds.Catalog.NewsForOrigins, b.urgent = true, true
 		}
 		b.bid, b.bidAt = claim.Bid, now
 	}
@@ -78,50 +81,58 @@ func (a *Arbiter) TakeClaim(now mono.Time, claim wire.Claim) {
 // Decided says that a stream has a new publication, which voids its bids.
 func (a *Arbiter) Decided(r *catalog.Record) { a.ballots.Of(r).bid = wire.Bid{} }
 
-// TakeAsk notes that an origin needs word of a stream in every report. That includes its record, which outlasts its feed.
+// TakeAsk notes that an origin needs word of a stream in every round. That includes its record, which outlasts its feed.
 func (a *Arbiter) TakeAsk(now mono.Time, origin topology.Peer, stream media.StreamID) {
-	r := a.feeds.Catalog.Of(stream)
-	r.Repeat(now)
-	b := a.ballots.Of(r)
+	b := a.ballots.Of(a.feeds.Catalog.Of(stream))
 	if now.Sub(b.askedAt[origin.ID()]) >= askLife {
-		a.feeds.Catalog.NewsForOrigins = true
+		a.feeds.Catalog.NewsForOrigins, b.urgent = true, true
 		b.askedAt = maps.Collect(maps.All(b.askedAt))
 		maps.DeleteFunc(b.askedAt, func(_ string, at mono.Time) bool { return now.Sub(at) >= askLife })
 	}
 	b.askedAt[origin.ID()], b.anyAskAt = now, now
 }
 
-// NextRound gives other uncontested streams their turn.
-func (a *Arbiter) NextRound() { a.round++ }
-
-// OnAir lists for an origin the streams that the node has a feed of, or has heard a bid for. The list is valid
-// until the next call. A brief one leaves out those that only have their turn.
+// FillReport tells an origin of the streams that the node has a feed of, or has heard a bid for, and adds the records of those that it has asked for.
+// The report's OnAir is valid until the next call. A brief one leaves out the streams that only have their turn.
 // Available says of a bare feed whether viewers could get it through this node.
-func (a *Arbiter) OnAir(now mono.Time, to topology.Peer, brief bool, available func(*feed.Feed) bool) []wire.OnAir {
-	a.list = a.list[:0]
+func (a *Arbiter) FillReport(now mono.Time, to topology.Peer, report *wire.Report, available func(*feed.Feed) bool) {
+	asked := func(b *ballot) bool { return now.Sub(b.anyAskAt) < askLife && now.Sub(b.askedAt[to.ID()]) < askLife }
+	var due, contests, changes []*catalog.Record
 	for _, notable := range a.notables(now) {
 		r := notable.record
 		f, b := a.feeds.Of(r), a.ballots.Of(r)
-		hasBid, hasStandby := a.hasBid(now, b), now.Sub(b.standbyAt) < standbyLife
-		due := hasBid || now.Sub(b.askedAt[to.ID()]) < askLife || notable.news || notable.hasTurn && !brief || f != nil && hasStandby && f.Origin() == to.Name
-		if !due {
-			continue
+		contested := a.hasBid(now, b) || asked(b) || f != nil && b.hasStandby(now) && f.Origin() == to.Name
+		switch {
+		case notable.urgent && (contested || notable.news), !report.Brief && (contested || notable.hasTurn):
+			due = append(due, r)
+		case contested:
+			contests = append(contests, r)
+		case notable.news:
+			changes = append(changes, r)
 		}
+	}
+	a.list, report.Heard = a.list[:0], slices.Clip(report.Heard)
+	for _, r := range slices.Concat(due, hop.Ration(contests, a.round, report.Brief), hop.Ration(changes, a.round, report.Brief)) {
+		f, b := a.feeds.Of(r), a.ballots.Of(r)
 		item := wire.OnAir{Heard: wire.Heard{Stream: r.Stream}}
 		if f != nil {
 			item = f.OnAir(now)
 			item.Available = f.Bare() && available(f)
 		}
-		if hasBid {
+		if a.hasBid(now, b) {
 			item.Bid = b.bid
 		}
-		if hasStandby {
+		if b.hasStandby(now) {
 			item.Standby = b.standby
 		}
-		a.list = append(a.list, item)
+		if a.list = append(a.list, item); asked(b) {
+			report.Heard = append(report.Heard, r.Heard(now))
+		}
 	}
-	return a.list
+	report.OnAir = a.list
 }
+
+func (b *ballot) hasStandby(now mono.Time) bool { return now.Sub(b.standbyAt) < standbyLife }
 
 func (a *Arbiter) hasBid(now mono.Time, b *ballot) bool {
 	return b.bid.Session != 0 && now.Sub(b.bidAt) < a.bidLife
@@ -129,12 +140,16 @@ func (a *Arbiter) hasBid(now mono.Time, b *ballot) bool {
 
 // notable is a stream of which some origin may be due word.
 type notable struct {
-	record        *catalog.Record
-	news, hasTurn bool
+	record                *catalog.Record
+	news, urgent, hasTurn bool
 }
 
-// BeginReports says that anything may have changed since the last call of OnAir.
-func (a *Arbiter) BeginReports() { a.surveyed = false }
+// BeginReports says that anything may have changed since the last call of FillReport. A round gives other uncontested streams their turn.
+func (a *Arbiter) BeginReports(round bool) {
+	if a.surveyed, a.inRound = false, round; round {
+		a.round++
+	}
+}
 
 // notables looks through all the streams, once for the reports to all origins.
 func (a *Arbiter) notables(now mono.Time) []notable {
@@ -145,8 +160,9 @@ func (a *Arbiter) notables(now mono.Time) []notable {
 	a.notable, a.surveyed = a.notable[:0], true
 	for i, r := range a.feeds.Catalog.Records() {
 		f, b := a.feeds.Of(r), a.ballots.Of(r)
-		found := notable{r, f != nil && (b.changed(now, f) || !a.feeds.Selective()), f != nil && (i+a.round)%turns == 0}
-		if found.news || found.hasTurn || a.hasBid(now, b) || now.Sub(b.anyAskAt) < askLife || now.Sub(b.standbyAt) < standbyLife {
+		found := notable{record: r, news: f != nil && (b.changed(now, f) || !a.feeds.Selective()), hasTurn: f != nil && (i+a.round)%turns == 0}
+		found.urgent, b.urgent = b.urgent || !a.feeds.Selective(), b.urgent && !a.inRound
+		if found.news || found.hasTurn || a.hasBid(now, b) || now.Sub(b.anyAskAt) < askLife || b.hasStandby(now) {
 			a.notable = append(a.notable, found)
 		}
 	}
@@ -156,6 +172,7 @@ func (a *Arbiter) notables(now mono.Time) []notable {
 // changed reports whether the stream's summary has lately changed.
 func (b *ballot) changed(now mono.Time, f *feed.Feed) bool {
 	if current := (summary{f.ID, f.Live(), f.Delivering(now), f.Starved()}); current != b.summary {
+		b.urgent = b.urgent || current.publication != b.summary.publication || current.carried != b.summary.carried
 		b.summary, b.changedAt = current, now
 	}
 	return now.Sub(b.changedAt) < newsLife

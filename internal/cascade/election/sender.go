@@ -2,6 +2,7 @@ package election
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -58,7 +59,7 @@ type Sender struct {
 	airing    airing            // while it is on air
 	held      []heldFrame       // off the air, from a keyframe that it could start at; on air, those that wait for a bidder
 
-	longestPause time.Duration // of the origin, since the session began
+	longestPause atomic.Int64 // of the origin, since the session began
 }
 
 // enter changes the sender's state. An ended sender stays so.
@@ -83,10 +84,13 @@ func (s *Sender) Name(session string) (number int64) {
 	return s.source().Number
 }
 
+// Number returns the sender's place in the order of its stream's senders.
+func (s *Sender) Number() int64 { return s.source().Number }
+
 // Paused returns the longest that the origin has stood still since the session began, or a short
-// time if it has not. That tells a new session whether its first packets are stale.
+// time if it has not. That tells a new session whether its first packets are stale. Any goroutine may call it.
 func (s *Sender) Paused(now mono.Time) time.Duration {
-	return max(s.longestPause, now.Sub(s.origin.tickedAt))
+	return max(now.Sub(mono.Time(s.origin.tickedAt.Load())), time.Duration(s.longestPause.Load()))
 }
 
 // Deliver takes the sender's next frame, whose chain must be whole, and passes it down the tree if the sender is on air. The

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -57,9 +58,10 @@ type Senders struct {
 	contests catalog.Table[contest]
 	warnings rate.Sometimes // paces the log, and nothing else
 
-	informed         reports   // on all streams at once, as in a fleet that is not selective
-	selectiveAt      mono.Time // when a child last sent a report that left streams out
-	tickedAt, wokeAt mono.Time // the origin's latest tick, and the latest after a pause
+	informed    reports      // on all streams at once, as in a fleet that is not selective
+	selectiveAt mono.Time    // when a child last sent a report that left streams out
+	tickedAt    atomic.Int64 // the mono.Time of the origin's latest tick
+	wokeAt      mono.Time    // the latest after a pause
 }
 
 // reports is an unbroken run of reports from children that know what is on air.
@@ -216,12 +218,13 @@ func senderID(firstSession string) wire.PublicationID {
 
 // NoteTick says that the origin is running, after a pause of the given length or none.
 func (o *Senders) NoteTick(now mono.Time, pause time.Duration) {
-	if o.tickedAt = now; pause > 0 {
+	if pause > 0 {
 		o.wokeAt = now
 		for _, s := range o.all {
-			s.longestPause = max(s.longestPause, pause)
+			s.longestPause.Store(max(s.longestPause.Load(), int64(pause)))
 		}
 	}
+	o.tickedAt.Store(int64(now))
 }
 
 // TakeReport takes what a child's arbiter says.
@@ -259,6 +262,7 @@ func (o *Senders) hearsInTurn(now mono.Time) bool {
 
 // Asks lists the streams of which a selective origin needs word in every report: those with a sender that is off the air, and
 // those that have stopped reaching a child that carries them. That child needs to know whether others still hear of them.
+// If those are many, it hears of most only in their turn.
 // Any other origin asks only for the cutoffs of senders that may have been replaced.
 func (o *Senders) Asks(now mono.Time) (list []media.StreamID) {
 	if !o.hearsInTurn(now) {
@@ -269,9 +273,12 @@ func (o *Senders) Asks(now mono.Time) (list []media.StreamID) {
 		}
 		return list
 	}
+	missed := 0
 	for _, r := range o.feeds.Catalog.Records() {
-		if c := o.contests.Of(r); now.Sub(c.missedAt) < carriedLife || slices.ContainsFunc(c.senders, func(s *Sender) bool { return !s.Airing() }) {
+		if c := o.contests.Of(r); slices.ContainsFunc(c.senders, func(s *Sender) bool { return !s.Airing() }) {
 			list = append(list, r.Stream)
+		} else if now.Sub(c.missedAt) < carriedLife && missed < hop.MaxRepeats {
+			list, missed = append(list, r.Stream), missed+1
 		}
 	}
 	return list

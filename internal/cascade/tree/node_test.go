@@ -306,9 +306,9 @@ func besideAnEdge() (origin *bench, now mono.Time, own map[hop.LinkID]string) {
 }
 
 func TestAPauseDoesNotMakeAnOriginForgetThatItIsCutOff(t *testing.T) {
-	for pausedAt := time.Second + 2*pauseThreshold; pausedAt < 5*time.Second; pausedAt += pauseThreshold {
+	for pausedAt := time.Second + 2*hop.Pause; pausedAt < 5*time.Second; pausedAt += hop.Pause {
 		origin, _, own := besideAnEdge()
-		woke := origin.attend(pausedAt, own).Add(2 * pauseThreshold)
+		woke := origin.attend(pausedAt, own).Add(2 * hop.Pause)
 		knew, fedAt := !origin.Ready(origin.core.clock.tickedAt), origin.FedAt()
 		if origin.Tick(woke); knew && origin.FedAt() != fedAt {
 			t.Errorf("paused at %v, it tells its edge that it is fed", pausedAt)
@@ -321,7 +321,7 @@ func TestAPauseDoesNotMakeAnOriginForgetThatItIsCutOff(t *testing.T) {
 
 func TestOriginBesideAnEdgeNoticesThatItIsCutOff(t *testing.T) {
 	origin, cutAt, own := besideAnEdge()
-	if now := origin.attend(3*time.Second, own); origin.Ready(now) || origin.FedAt().Sub(cutAt) > pauseThreshold {
+	if now := origin.attend(3*time.Second, own); origin.Ready(now) || origin.FedAt().Sub(cutAt) > hop.Pause {
 		t.Errorf("2 s after the cut: ready %v, and fed for %v of them", origin.Ready(now), origin.FedAt().Sub(cutAt))
 	}
 	if now := origin.attend(5*time.Second, own); origin.Ready(now) {

@@ -67,10 +67,9 @@ func (r *receiver) tickParents(now mono.Time, beat, round bool) {
 		r.feeds.Retire(now)
 	}
 	if round {
-		r.arbiter.NextRound()
 		r.audiences.nextRound(now)
 	}
-	r.arbiter.BeginReports()
+	r.arbiter.BeginReports(round)
 	r.common = nil
 	r.parents.SendReports(now, round)
 }
@@ -139,7 +138,7 @@ func (r *receiver) TakeBeat(now, sentAt mono.Time, from topology.Peer, beat *wir
 
 func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.Report) {
 	if r.common == nil {
-		r.common = &commonReport{score: r.monitor.Score(now), heard: r.feeds.Catalog.Heard(now)}
+		r.common = &commonReport{score: r.monitor.Score(now), heard: r.feeds.Catalog.Heard(now, report.Brief)}
 	}
 	if r.Ready(now) && r.role.leadsToViewers(now, r.common.score) {
 		report.Streams = r.common.score
@@ -154,7 +153,7 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 		report.Audiences = r.role.ownAudiences()
 	}
 	if report.Heard = r.common.heard; to.Tier == topology.Origin {
-		report.OnAir = r.arbiter.OnAir(now, to.Peer, report.Brief, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
+		r.arbiter.FillReport(now, to.Peer, report, func(f *feed.Feed) bool { return report.Streams > 0 && r.monitor.Available(now, f) })
 		report.Fed = r.monitor.KnowsWhatIsOnAir(now) && r.followsAll(now)
 	}
 }

@@ -23,9 +23,6 @@ import (
 	"spillway.example/spillway/internal/control/protocol"
 )
 
-// pauseThreshold is the gap between ticks which shows that the node itself was not running.
-const pauseThreshold = 250 * time.Millisecond
-
 // Config describes a node.
 type Config struct {
 	Self     topology.Peer
@@ -59,8 +56,10 @@ type Node interface {
 	// Tick does what is due, and returns when to call it again at the latest.
 	// Also call it soon after a batch of messages, or anything else that changes the node.
 	Tick(now mono.Time) (next mono.Time)
-	// NoteStep says how long the last batch of messages and its Tick took.
+	// NoteStep says how long the last batch of messages and its Tick took, with the batches before it that left others waiting.
 	NoteStep(now mono.Time, took time.Duration)
+	// NoteDrops says that the node's own socket has just overflowed.
+	NoteDrops(now mono.Time)
 	// Close says goodbye on every link, so that the nodes at their other ends need not wait for silence.
 	Close(now mono.Time)
 
@@ -133,16 +132,17 @@ func (c *core) SetStanding(standing topology.Standing) { c.standing = standing }
 func (c *core) Edges() []loads.Edge                    { return c.edges.Edges() }
 func (c *core) Streams() []feed.Stats                  { return c.feeds.Stats() }
 
-// NoteStep implements Node. A pause says nothing of the delays to come.
-func (c *core) NoteStep(now mono.Time, took time.Duration) {
-	if took < pauseThreshold {
-		c.port.Lateness.Note(now, took)
-	}
-}
+// NoteStep implements Node.
+func (c *core) NoteStep(now mono.Time, took time.Duration) { c.port.Lateness.Note(now, took) }
+
+// NoteDrops implements Node.
+func (c *core) NoteDrops(now mono.Time) { c.port.Lateness.NoteDrops(now) }
 
 // tick is clock.tick, and notes by how much a beat is late.
 func (c *core) tick(now mono.Time) (pause time.Duration, beat, round bool) {
-	c.NoteStep(now, now.Sub(c.clock.beatAt))
+	if c.clock.beats > 0 {
+		c.NoteStep(now, now.Sub(c.clock.beatAt))
+	}
 	c.feeds.Catalog.Tick(now)
 	return c.clock.tick(now)
 }
@@ -165,7 +165,7 @@ type clock struct {
 
 // tick returns for how long the node has been paused, if it has, and whether a beat or a round begins.
 func (c *clock) tick(now mono.Time) (pause time.Duration, beat, round bool) {
-	if gap := now.Sub(c.tickedAt); gap > pauseThreshold {
+	if gap := now.Sub(c.tickedAt); gap > hop.Pause {
 		pause = gap
 	}
 	if c.tickedAt, beat = now, now >= c.beatAt; beat {

@@ -37,6 +37,7 @@ type Link struct {
 	releaseAt     mono.Time // when it is to stop being active, having been replaced
 
 	aliveAt    mono.Time     // when the newest beat would have come, had it not been held up
+	lateBeatAt mono.Time     // when a beat last came too late to count. The parent still has the link, and a new one would only add to the work
 	rtt        time.Duration // near the least of recent samples
 	queue      time.Duration // by how much the latest sample exceeded the path's own round trip
 	queueSince mono.Time     // since when that has been deep, or zero
@@ -113,7 +114,7 @@ func (l *Link) expired(now mono.Time) bool {
 	if l.answeredAt == 0 {
 		return now.Sub(l.openedAt) > hop.DialTimeout && now.Sub(l.connectedAt) > hop.LinkTimeout
 	}
-	return now.Sub(l.aliveAt) > hop.LinkTimeout
+	return now.Sub(max(l.aliveAt, l.lateBeatAt)) > hop.LinkTimeout
 }
 
 // takeBeat dates a beat by the echo of this node's clock, and records it if it is fresh.
@@ -125,6 +126,7 @@ func (l *Link) takeBeat(now mono.Time, beat *wire.Beat) (sentAt mono.Time, fresh
 	l.congested = l.queueSince != 0 && now.Sub(l.queueSince) > hop.RoundInterval
 	l.window.settle(now, beat.Echo.Add(beat.Held), l.congested)
 	if sample > hop.MaxRTT || beat.Held > hop.ReportTimeout {
+		l.lateBeatAt = now
 		return 0, false
 	}
 	if l.answeredAt == 0 {

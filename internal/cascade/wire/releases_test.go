@@ -21,7 +21,9 @@ import (
 func eachField(path string, v reflect.Value, visit func(path string, v reflect.Value)) {
 	switch visit(path, v); v.Kind() {
 	case reflect.Pointer:
-		eachField(v.Elem().Type().Name(), v.Elem(), visit)
+		if !v.IsNil() {
+			eachField(v.Elem().Type().Name(), v.Elem(), visit)
+		}
 	case reflect.Struct:
 		for field, value := range v.Fields() {
 			if field.IsExported() {

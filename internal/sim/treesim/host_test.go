@@ -51,9 +51,11 @@ type host struct {
 	ends      map[hop.LinkID]*end
 	paused    bool
 	backlog   []func()
-	room      int // of its socket; socketRoom if zero
+	dropped   bool // its socket has overflowed in this pause
+	room      int  // of its socket; socketRoom if zero
 	tickAt    mono.Time
-	busyUntil mono.Time // what it sends leaves no sooner
+	busyUntil mono.Time  // what it sends leaves no sooner
+	processor *processor // nil if its work takes no time
 }
 
 // path is the network between a child and a parent.
@@ -140,21 +142,30 @@ func (h *host) wake() {
 	for _, input := range h.backlog {
 		input()
 	}
-	h.paused, h.backlog, h.tickAt = false, nil, mono.Never
+	if h.dropped {
+		h.node.NoteDrops(h.world.now)
+	}
+	h.paused, h.dropped, h.backlog, h.tickAt = false, false, nil, mono.Never
 	h.tick()
 }
 
 // do gives the node an input, which waits in its socket if it is paused.
 func (h *host) do(input func()) {
-	if h.running() {
+	switch {
+	case h.running():
 		input()
 		h.tick()
-	} else if h.paused && len(h.backlog) < cmp.Or(h.room, socketRoom) {
+	case h.paused && len(h.backlog) < cmp.Or(h.room, socketRoom):
 		h.backlog = append(h.backlog, input)
+	case h.paused:
+		h.dropped = true
 	}
 }
 
 func (h *host) tick() {
+	if h.processor != nil {
+		return // its next step does that
+	}
 	if h.Tier == topology.Edge {
 		h.asEdge().SetLoad(h.load)
 	}
@@ -255,9 +266,10 @@ func (e *end) carry(size int, arrive func()) {
 
 func (e *end) travel(size int, arrive func()) {
 	w := e.host.world
+	e.host.spend(size)
 	at, copies := e.out.Send(max(w.now, e.host.busyUntil), size)
 	for range copies {
-		w.at(at, func() { e.far.host.do(arrive) })
+		w.at(at, func() { e.far.host.receive(datagram{size, arrive}) })
 	}
 }
 

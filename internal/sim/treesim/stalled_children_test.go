@@ -4,15 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ops/status"
 )
 
 // The links have no limit. Packets are lost only in the sockets of relays that read them late.
 func TestLossInABusyChildsSocketIsNotTakenForAFullLink(t *testing.T) {
-	if testkit.ExpectFailure(t, "has lost its seat") {
-		return
-	}
 	eachSeed(t, 3, func(w *world) {
 		w.selective, w.delay = true, everywhere(time.Millisecond)
 		w.tournament(shape{origins: 1, relays: 3, edges: 6}, 4, heavy)
