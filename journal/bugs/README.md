@@ -65,7 +65,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
-- [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
@@ -85,7 +84,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`links/snug` fails in some runs](snug-link.md)
 - [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
 - [Frames that an outage had held up were taken for live](stale-frames-taken-for-live.md)
-- [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
 - [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
@@ -112,6 +110,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
 - [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
+- [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)
 - [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
 - [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
 - [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
@@ -447,6 +446,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A primary and its standby ended up on one origin](standby-on-one-origin.md)
 - [A backup whose feed was far behind replayed an old keyframe](starved-backup-replays-a-keyframe.md)
 - [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
+- [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
 - [A viewer of a stopped layer passed over a keyframe](stopped-layer.md)

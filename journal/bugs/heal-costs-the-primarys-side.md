@@ -8,8 +8,16 @@ Found by: a model tester (two encoders on real processes)
 
 **Cause.** The standby went on air later, so its epoch wins at the heal. The primary's edges adopt it, and skip its trail. The primary then takes the stream back, and skips its own. Nothing could have repeated for those viewers.
 
-**Options, not built.** The primary could begin a new publication at once, and leave the skip to the other side's edges. That needs a keyframe, so its viewers would still wait up to 2 s, and the others up to 4.8 s in place of 2.9.
-The right fix is that an edge keeps a delivering publication of a higher priority, while its origin raises the epoch without beginning a new one.
+**A try that was undone.** The primary began a new publication at its first keyframe after the heal, and left the skip to the other side's edges. These are the freezes in 20 seeds of `treesim`, none of which repeated a picture:
+
+| | The primary's viewers | The standby's viewers |
+|---|---|---|
+| As it is | 3.0 to 4.9 s | 2.9 to 3.0 s |
+| The try | 0.3 to 2.2 s | 2.8 to 4.8 s |
+
+That only moves the long freeze. In the likeliest split the primary's machine is cut off alone, and nearly all viewers are the standby's.
+
+**Not built.** The right fix is that an edge keeps a delivering publication of a higher priority, while its origin raises the epoch without beginning a new one.
 That needs three more changes. `wire.Heard` must carry the priority, or both origins would raise their epochs in turn. Relays and edges must put off the standby's offer until the primary's origin has answered.
 And the standby's edges would take up a publication whose name is already in their history, which `Cursor.playedUpTo` does not expect.
 

@@ -2,7 +2,7 @@
 
 Ids: cascade-13, gateway-20 of f187c207
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester (cascade, and gateway)
 
@@ -18,6 +18,11 @@ The random faults of loops then found the opposite mistake, in seed 152. In a lo
 
 **Cost.** A delayed copy that connects during a loop is measured only once it brings a picture that was aired after it connected.
 
-**What is left.** An origin that has not seen the clip recur cannot tell it from a delayed copy. So an encoder that is away just as its first round ends still waits for a round.
+An encoder that was away just as its first round ended still waited for a round, since the clip had not been seen to recur.
+If it states a trail, and connects after the last frame on air, a match that is over 10 s beyond that trail is now taken for a loop. A delayed copy that understates its trail by so much repeats the excess, as the manual says.
 
-**Tests.** `TestAnEncoderThatRestartsInALoopIsBackAtOnce` and `TestRandomFaultsOfLoopsAndSendersThatStateNothing`. `TestAnEncoderThatIsAwayAsItsLoopFirstEndsIsBackAtOnce` is expected to fail.
+**The limit.** For a sender that states nothing, no fix is possible. In one history, a clip of 20 s starts its second round. In the other, a copy of the feed that is 20 s late takes over.
+Both bring the same bytes at the same times until the 20 s are over, so any rule that shows the first repeats the second. It waits, and `trail=0` spares it that.
+
+**Tests.** `TestAnEncoderThatRestartsInALoopIsBackAtOnce`, `TestAnEncoderThatIsAwayAsItsLoopFirstEndsIsBackAtOnce` and `TestRandomFaultsOfLoopsAndSendersThatStateNothing`.
+`TestADelayedCopyThatStatesNothingAndConnectsAfterTheOtherHasLeftRepeatsNothing` holds the second history.

@@ -16,6 +16,9 @@ Found by: a model tester (leads)
 The nodes get the same offers at the same times. The pictures are newly encoded in both, so their bytes match nothing that was aired, and RTP, RTCP and RTMP times say only when the encoder had them. The same holds at the gateway.
 Any rule that shows the first history's first keyframe shows the second's too, and repeats 2 s. Only the sender can tell them apart, with `trail=0` or `resume=`.
 
+The rest of the freeze is the wait for a keyframe after the trail. An encoder that takes requests is asked for one then, and is back within 3.1 s (`TestARestartCostsAnEncoderThatCanBeAskedOnlyTheDefaultTrail`).
+Holding ffmpeg's handshake until then gains nothing, since it [encodes its first picture before it offers](old-sender-stopped-too-soon.md).
+
 **Cost.** In the simulation, a quick restart with a keyframe every 2 s and no stated trail freezes the video for over 4 s, where it took under 1.5 s. With `trail=0` it still takes under 1.5 s.
 The longer wait also had doors call the stream `not-live` meanwhile (turn-3, from a model tester of senders). A waiting sender now keeps its stream listed.
 

@@ -40,7 +40,7 @@ The wait ends early once the frames have caught up by 0.5 s or a report shows a 
 Dropped on paper: moving a sender of one layer on at once, which brings owed-8 back; and leaving the leap out, which keeps the publication behind real time for good.
 
 **Cost.** When a sender's clock really stops for over 2 s, picture and sound return 1.5 s after it does, with those 1.5 s in a burst. A backlog after an outage waits until it has caught up by 0.5 s, or 2 s at most.
-A sender whose pictures are still over 2.5 s old from an outage cannot go on air.
+A sender whose pictures are still over 2.5 s old from an outage cannot go on air while it is catching up.
 
 **What remains.** A backlog that shrinks by less than 8% of real time passes for a stopped clock, if it is inside the encoder or the sender makes no reports. One that lasts for over 15 s does too, but keeps its age (slower-path-forgotten.md). The tracks then move on together, and run ahead as it shrinks. That no longer repeats a picture, since the sender counts as late by the skipped time ([trail.md](../trail.md); `TestFramesOfABacklogThatDrainsSlowlyKeepTheirAge`).
 A clock that stopped still leaps in mid-flow if the sender then catches up by over 0.5 s but stays over 2 s late, or is not steady within 2 s.
@@ -54,6 +54,13 @@ A clock that stopped still leaps in mid-flow if the sender then catches up by ov
 Its frames were withheld, but it still bid, and had the turn at asking for 12 s at a time. Viewers were dark for 10 to 15 s. It now makes no bid until 1.5 s after its last stale frame, and the longest wait was 1.7 s.
 Letting it bid lowest did not do: it still took the turn from a sender on air. `TestASenderThatIsBehindMakesNoBid` in `tree` shows it.
 
-A late sender that stays off the air is the price of the fix.
+## A sender that stayed behind was off the air for 30 s (N40)
 
-**Expected to fail.** `TestAnEncoderThatCatchesUpOnAPartOfAStallLeapsInTheSilence` in `origin/timeline`, and `TestASenderThatStaysBehindCanSoonGoOnAir` in `origin`.
+Its frames counted as stale until the delay passed for its path. One that gains under 0.5 s in 4 s now counts as late at once: it displaces nobody, and can take a vacant stream with its frames' true ages.
+`TestASenderThatStaysBehindCanSoonGoOnAir` in `origin` shows it.
+
+## A clock that stops and then catches up in part (N41)
+
+We tried holding all frames after a silence for up to 3 s, even if they catch up. The leap then lies in the silence, but every real backlog waits as well, and `TestFramesAfterASilenceWaitNoLongerThanTheyMust` fails.
+The two look the same until the catching up stops, and an uplink's outage is the commoner fault. So that was undone.
+`TestAnEncoderThatCatchesUpOnAPartOfAStallLeapsInTheSilence` in `origin/timeline` is expected to fail.

@@ -2,7 +2,7 @@
 
 Ids: cascade-7 of f187c207
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester (cascade)
 
@@ -12,8 +12,9 @@ Found by: a model tester (cascade)
 
 **Fix.** It also asks when the audio of a sender with video comes, and no layer has had a keyframe.
 
-**Cost.** Such a sender is asked for as long as it sends no keyframe.
+If no video has come after 3 s, the camera has gone. The edge then serves the audio, as it does for a sender whose picture has yet to begin, and adds the picture when that returns.
+Keeping the last picture for new edges was dropped on paper. It takes the whole group, which has no bound, and the keyframe alone may be hours old.
 
-**What is left.** If it never does, because its camera has gone, that edge still has no picture to start a viewer with.
+**Cost.** Such a sender is asked for as long as it sends no keyframe. A new edge refuses its viewers for those 3 s, and they get no still of the last picture.
 
-**Tests.** `TestAnEdgeAsksForTheKeyframeOfAStillPicture`. `TestANewEdgeHasAPictureOfAStreamWhoseCameraHasGone` is expected to fail.
+**Tests.** `TestAnEdgeAsksForTheKeyframeOfAStillPicture` and `TestANewEdgeServesTheAudioOfAStreamWhoseCameraHasGone`.

@@ -19,6 +19,7 @@ The sender is asked while the voters that have not accepted the claim are no maj
 - Then three rules went by when each sender began, and by what its origin had heard. They missed a positive priority, sides that had never met, and an origin that had restarted (last-4). They are deleted.
 - A permit for each request of a lone sender was dropped on paper. With two voters, the loss of either would stop all requests. Half of the voters are enough to keep a majority from forming.
 - Claims at first barred only permits. Two tests then showed requests together on two connections without a priority, which their checker used to excuse. A claim now waits for an earlier one that is still being renewed.
+- A dead origin's claim at first barred every permit. A lone sender that was back at once needs permits for 5 s, and froze for 5.7 s. Such a claim now bars only senders with a priority.
 
 **Cost.** A lone sender is not asked once most voters have been silent for 30 s, or if it begins while they are. Voters that were seen to stop do not count as silent.
 A sender with a priority that connects after a lone sender's origin has failed is not asked for up to 62 s. A roll call grows by about 18 bytes for each lone sender.

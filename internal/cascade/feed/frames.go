@@ -1,13 +1,18 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/media"
 )
+
+// pictureWait is longer than a sender takes to answer a keyframe request, even if it has just had one.
+const pictureWait = 3 * time.Second
 
 // Sink takes what an edge receives.
 type Sink interface {
@@ -22,14 +27,17 @@ type Sink interface {
 
 // framer is the side of a feed that faces an edge's sink.
 type framer struct {
-	assembler assembler
-	floor     media.Position    // the pictures up to it may have been shown
-	described media.Publication // as its frames describe it
+	assembler  assembler
+	floor      media.Position    // the pictures up to it may have been shown
+	described  media.Publication // as its frames describe it
+	hasVideo   bool              // a chunk of video has come
+	audioSince mono.Time         // when the first frame of audio did
 }
 
 // assemble takes an edge's next chunk, and gives the sink the frame that it completes.
 func (s *Set) assemble(now mono.Time, f *Feed, chunk *wire.Chunk) {
 	frame, needsKeyframe := f.frames.assembler.add(chunk, f.frames.floor)
+	f.frames.hasVideo = f.frames.hasVideo || chunk.Track != media.Audio
 	if needsKeyframe && chunk.Track != media.Audio {
 		s.mergeRequest(now, f, chunk.Track, f.next, renewedRequestLife)
 	}
@@ -40,6 +48,10 @@ func (s *Set) assemble(now mono.Time, f *Feed, chunk *wire.Chunk) {
 	if frame.Track == media.Audio && !frame.Alone && !slices.Contains(f.frames.assembler.chained[:media.MaxLayers], true) {
 		for layer := range media.TrackID(media.MaxLayers) {
 			s.mergeRequest(now, f, layer, f.next, renewedRequestLife)
+		}
+		// If that brings none, the camera has gone. Viewers then get the audio, as of a sender whose picture has yet to begin.
+		if f.frames.audioSince = cmp.Or(f.frames.audioSince, now); !f.frames.hasVideo && now.Sub(f.frames.audioSince) > pictureWait {
+			frame.Alone, frame.Layers = true, 1
 		}
 	}
 	frame.Age = max(now.Sub(f.Record.Carried.FrameAt)+(f.intake.offered-frame.Position).Duration(), 0)

@@ -133,6 +133,10 @@ func (c *Candidate) reference() trail.Reference {
 	if t.Source.Opening == c.sampler.Opening && c.Source.SessionAt.Sub(t.Source.SessionAt) > trail.SettleTime {
 		ref.Limit = trail.SettleTime
 	}
+	// A sender that follows the last one, and seems far later than it states, carries on with a loop.
+	if c.Source.Trail.Stated && c.Source.SessionAt > t.FrameAt {
+		ref.Limit = min(ref.Limit, c.Source.Trail.Length+trail.RepeatWindow)
+	}
 	return ref
 }
 

@@ -123,6 +123,10 @@ type heardClaims struct {
 	since map[uint64]mono.Time // when each of its streams was first listed
 }
 
+// silent reports whether the peer has missed a roll call. Its claims then bar no sender
+// without a priority, or one that outlived its origin would go unasked for a ClaimLapse.
+func (h heardClaims) silent(now mono.Time) bool { return now.Sub(h.at) >= rollCallEvery+2*TickEvery }
+
 func (v *voter) keepClaims(now mono.Time, list Claims) {
 	last, since := v.claims[list.Peer], map[uint64]mono.Time{}
 	if list.Number <= last.Number {
@@ -135,12 +139,10 @@ func (v *voter) keepClaims(now mono.Time, list Claims) {
 }
 
 // taken lists those of a peer's streams that another has claimed before it, and goes on claiming.
-// One that has fallen silent is not waited for, or a sender that outlived its origin would go unasked for a ClaimLapse.
 func (v *voter) taken(now mono.Time, peer uint64) (keys []uint64) {
-	const silentAfter = rollCallEvery + 2*TickEvery
 	for _, other := range v.claims {
 		for key, since := range v.claims[peer].since {
-			if other.Bars[key] == ClaimLapse && now.Sub(other.at) < silentAfter && cmp.Or(cmp.Compare(other.since[key], since), cmp.Compare(other.Peer, peer)) < 0 {
+			if other.Bars[key] == ClaimLapse && !other.silent(now) && cmp.Or(cmp.Compare(other.since[key], since), cmp.Compare(other.Peer, peer)) < 0 {
 				keys = append(keys, key)
 			}
 		}
@@ -148,11 +150,11 @@ func (v *voter) taken(now mono.Time, peer uint64) (keys []uint64) {
 	return keys
 }
 
-// claimed returns how long claims bar permits for a stream.
-func (v *voter) claimed(now mono.Time, stream media.StreamID) (wait time.Duration) {
-	key := streamKey(stream)
+// claimed returns how long claims bar a holder's permits.
+func (v *voter) claimed(now mono.Time, holder Holder) (wait time.Duration) {
+	key := streamKey(holder.Stream)
 	for _, heard := range v.claims {
-		if bars, listed := heard.Bars[key]; listed {
+		if bars, listed := heard.Bars[key]; listed && (!holder.Unranked || !heard.silent(now)) {
 			wait = max(wait, bars-now.Sub(heard.at))
 		}
 	}

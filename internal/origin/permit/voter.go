@@ -98,7 +98,7 @@ func (v *voter) barred(now mono.Time, holder Holder) (wait time.Duration) {
 	if v.closedBy(holder) != mono.Never {
 		return Lapse
 	}
-	wait = v.claimed(now, holder.Stream)
+	wait = v.claimed(now, holder)
 	for _, e := range v.entries {
 		if e.holder.Stream != holder.Stream || e.holder == holder {
 			continue

@@ -111,17 +111,41 @@ func TestAnEncoderThatRestartsInALoopIsBackAtOnce(t *testing.T) {
 }
 
 func TestAnEncoderThatIsAwayAsItsLoopFirstEndsIsBackAtOnce(t *testing.T) {
-	if testkit.ExpectFailure(t, "the video froze for a round") {
-		return
-	}
-	eachSeed(t, 1, func(w *world) {
+	eachSeed(t, 10, func(w *world) {
 		s, _ := w.twoEncoders(stockEncoder, [2]signal.Rank{plain}, noTrail)
-		s.loop = 10
-		w.run(17 * time.Second)
+		s.loop = 9 + int(w.seed)
+		w.run(time.Duration(s.loop)*s.keyInterval - 3*time.Second)
 		s.leave(true)
 		s.dialAt = w.now.Add(6 * time.Second)
 		gap := w.measure(20 * time.Second).stall
 		w.require(gap < 7*time.Second, "the video froze for a round: %v", gap)
+	})
+}
+
+// Its origin gets just what it would from a loop whose first round has ended.
+func TestADelayedCopyThatStatesNothingAndConnectsAfterTheOtherHasLeftRepeatsNothing(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		first, delayed := w.inTurn(stockEncoder, plain, plain)
+		first.copies = true
+		delayed.encoder, delayed.unstated, delayed.behind = &encoder{copies: true}, true, 12*time.Second+w.upTo(10*time.Second)
+		w.run(delayed.behind + 5*time.Second)
+		first.leave(true)
+		first.dialAt, delayed.prefer, delayed.dialAt = mono.Never, first.prefer, w.now.Add(w.upTo(time.Second))
+		w.run(delayed.behind + 6*time.Second)
+		w.requireStates(delayed)
+	})
+}
+
+func TestARestartCostsAnEncoderThatCanBeAskedOnlyTheDefaultTrail(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		s, _ := w.twoEncoders(browser, [2]signal.Rank{plain}, signal.Trail{})
+		w.run(3 * time.Second)
+		if s.leave(w.seed%3 == 0); w.seed%3 == 1 {
+			s.prefer.kill()
+			s.prefer = w.origins[1]
+		}
+		gap := w.measure(8 * time.Second).stall
+		w.require(gap < signal.DefaultTrail+600*time.Millisecond, "the video froze for %v", gap)
 	})
 }
 

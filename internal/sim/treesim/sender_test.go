@@ -163,6 +163,15 @@ func (c *session) poll(s *sender) (orders election.Orders) {
 	return orders
 }
 
+// pollAbandoned is what an origin does for a session whose sender has gone without a word.
+func (c *session) pollAbandoned(s *sender) (end error) {
+	orders := c.poll(s)
+	if c.gate.VideoAt() != 0 {
+		c.asker.Step(s.world.now, &c.down, false, orders.Shared)
+	}
+	return orders.End
+}
+
 func (c *session) reachable() bool { return c.origin.running() && c.origin.node == c.node }
 
 // attend does what sender and origin do between frames.
@@ -294,7 +303,7 @@ func (s *sender) end(c *session, told bool) {
 	timeout := w.now.Add(sessionTimeout)
 	var linger func()
 	linger = func() {
-		if c.reachable() && (told || w.now > timeout || c.poll(s).End != nil) {
+		if c.reachable() && (told || w.now > timeout || c.pollAbandoned(s) != nil) {
 			c.origin.do(func() { c.publication.End(w.now) })
 			c.asker.End(w.now, told)
 		} else if c.origin.node == c.node {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -108,21 +107,27 @@ func (w *world) restartAnEdgeAfterThePictureStops(stop func(*sender)) *sender {
 	edge.kill()
 	edge.start()
 	w.run(3 * time.Second)
-	w.require(edge.sink.tracks(s.stream)[0].key != nil, "the edge has no picture")
 	return s
 }
 
 func TestAnEdgeAsksForTheKeyframeOfAStillPicture(t *testing.T) {
 	eachSeed(t, 6, func(w *world) {
 		s := w.restartAnEdgeAfterThePictureStops(func(s *sender) { s.motionless = true })
+		w.require(w.edges[0].sink.tracks(s.stream)[0].key != nil, "the edge has no picture")
 		asked := s.requests
 		w.run(10 * time.Second)
 		w.require(s.requests == asked, "the sender is still being asked")
 	})
 }
 
-func TestANewEdgeHasAPictureOfAStreamWhoseCameraHasGone(t *testing.T) {
-	if !testkit.ExpectFailure(t, "the edge has no picture") {
-		eachSeed(t, 1, func(w *world) { w.restartAnEdgeAfterThePictureStops(func(s *sender) { s.blind = true }) })
-	}
+func TestANewEdgeServesTheAudioOfAStreamWhoseCameraHasGone(t *testing.T) {
+	eachSeed(t, 6, func(w *world) {
+		s := w.restartAnEdgeAfterThePictureStops(func(s *sender) { s.blind = true })
+		w.run(time.Second)
+		p := w.edges[0].sink.Publication(s.stream)
+		w.require(p.AwaitsPicture(), "the edge has nothing to start a viewer with")
+		s.blind = false
+		w.run(s.keyInterval + 3*time.Second)
+		w.require(!p.SoundOnly() && len(p.Layers()) == s.layers, "the picture has not come back")
+	})
 }
