@@ -18,7 +18,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
-- [A frame comes just over 1 s late when a relay's uplink narrows](narrowed-relay-makes-a-frame-late.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
 - [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
@@ -68,7 +67,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
-- [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
 - [Chromium's own player has sound and picture apart](native-player-is-out-of-step.md)
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
@@ -108,6 +106,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Both of a gateway's sessions end up at one origin](a-gateways-sessions-share-an-origin.md)
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
+- [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
+- [A frame came just over 1 s late when a relay's uplink narrowed](narrowed-relay-makes-a-frame-late.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
 - [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
 - [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)

@@ -337,10 +337,11 @@ func (m *Monitor) ServedFor(now mono.Time, to *upstream.Parent, score int, ownOn
 			continue
 		}
 		known := to.Tier == topology.Relay && to.Link.KeepsUpWith(f)
-		current := f.BehindOrigin() < media.Ticks(readyWithin) // it may have all of what a parent has that is itself far behind
-		remote := f.Origin() != m.self.Name                    // a stream from its own process says nothing of the origin's uplink
-		if score > 0 && m.gets(now, f) && current && remote && !known {
-			list = append(list, (&account{f.Origin(), m.streams.Of(f.Record).gotAt, score, false}).wire(now, f.Record))
+		remote := f.Origin() != m.self.Name // a stream from its own process says nothing of the origin's uplink
+		if score > 0 && m.gets(now, f) && remote && !known {
+			// It may have all of what a parent has that is itself far behind. That parent must not hear that others do better.
+			gotAt := min(m.streams.Of(f.Record).gotAt, now.Add(-min(f.BehindOrigin(), media.Ticks(loads.Life)).Duration()))
+			list = append(list, (&account{f.Origin(), gotAt, score, false}).wire(now, f.Record))
 		}
 	}
 	for _, r := range m.feeds.Wanted() {

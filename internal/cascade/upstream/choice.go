@@ -16,7 +16,8 @@ const (
 	// lagLimit is how long a relay may lack what another has, before the node leaves it.
 	lagLimit = 300 * time.Millisecond
 	// stuckLimit is how long a node may fail to get what its relay has, before it tries another.
-	stuckLimit = time.Second
+	// It waits only for stuckBesideFit and two round trips if that one has yet to fail it, so that its viewers stay within a second of live.
+	stuckLimit, stuckBesideFit = time.Second, 500 * time.Millisecond
 	// returnAfter is how long a preferred relay must have been fit, before the node returns to it.
 	returnAfter = 3 * time.Second
 	// overlap is how long, beyond a round trip, the old relay goes on feeding after a switch.
@@ -188,9 +189,15 @@ func (u *Parents) fetching(now mono.Time, f *feed.Feed) bool { return now < u.fe
 
 // stuck reports whether a feed has long been behind what the present relay has.
 func (u *Parents) stuck(now mono.Time) bool {
+	limit, current := stuckLimit, u.choice.primary
+	untried := u.bestRelay(func(p *Parent) bool { return p != current && p.fitSince != 0 })
+	ownFault := u.port.Lateness.Recovering(now) || u.port.Lateness.Dropping(now)
+	if untried != nil && !untried.holdOff.Running(now) && !ownFault {
+		limit = min(limit, stuckBesideFit+2*max(current.window.leastRTT, untried.Link.rtt))
+	}
 	return slices.ContainsFunc(u.feeds.All(), func(f *feed.Feed) bool {
 		since, stalled := f.Stalled()
-		return stalled && now.Sub(max(since, u.choice.chosenAt)) > stuckLimit && !u.fetching(now, f) && u.supplier(now, f) != nil
+		return stalled && now.Sub(max(since, u.choice.chosenAt)) > limit && !u.fetching(now, f) && u.supplier(now, f) != nil
 	})
 }
 
