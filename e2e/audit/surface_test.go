@@ -143,7 +143,8 @@ func TestSeats(t *testing.T) {
 		expectRefusal(t, "a cursor is no ticket", ask(whep+"?after=1", f.ViewToken), 503, "full")
 		viewers[i].leave()
 		<-viewers[i].done
-		time.Sleep(50 * time.Millisecond) // its DELETE
+		viewers[i].goodbyes.Wait()
+		time.Sleep(50 * time.Millisecond) // for the news to reach the other doors
 		got := ask(whep, f.ViewToken)
 		if got.status != http.StatusCreated {
 			t.Fatalf("%s refuses a seat that has just been freed: %v", n.Name, got)

@@ -74,6 +74,8 @@ type viewer struct {
 	leave context.CancelFunc
 	done  chan struct{}
 
+	goodbyes sync.WaitGroup
+
 	mu       sync.Mutex
 	stay     span
 	attempts []attempt
@@ -127,10 +129,10 @@ func (s *session) patience() time.Duration {
 
 func (v *viewer) close(s *session) {
 	v.locked(func() { s.left = now() })
-	go func() {
+	v.goodbyes.Go(func() {
 		call(answerLimit, http.MethodDelete, s.location, v.fleet.ViewToken, "", "")
 		_ = s.peer.Close()
-	}()
+	})
 }
 
 func (v *viewer) path() string {

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -49,18 +51,26 @@ func (w *world) checkPromises() {
 		}
 		return false
 	})
-	w.expect(w.viewers, 0, "P5: refused in a failover although there was room", func(v *watcher) bool {
+	w.checkFailovers()
+	w.expect(w.viewers, 0, "P6: over 1 s behind live", w.drifts)
+}
+
+// checkFailovers lets a refusal excuse a failover only if no edge had room. Each reason is a failure of its own, so that a known issue can name it.
+func (w *world) checkFailovers() {
+	told := map[*watcher]string{}
+	for _, v := range w.viewers {
 		for gap := range v.gaps() {
 			if gap.length() <= longestStall || !w.failedIn(w.edge(v.edgeAt(gap.from)), span{gap.from - freeze, gap.from + freeze}) {
 				continue
 			}
 			if due := w.resumeBy(v, gap); w.reasonsCover(v, gap, due, w.stopsTheClock) && !w.reasonsCover(v, gap, due, w.excusesAFailover) {
-				return true
+				told[v] = v.setbacks[slices.IndexFunc(v.setbacks, func(s setback) bool { return gap.holds(s.at) && !w.excusesAFailover(s) })].reason
 			}
 		}
-		return false
-	})
-	w.expect(w.viewers, 0, "P6: over 1 s behind live", w.drifts)
+	}
+	for _, reason := range slices.Compact(slices.Sorted(maps.Values(told))) {
+		w.expect(w.viewers, 0, fmt.Sprintf("P5: refused in a failover as %q although there was room", reason), func(v *watcher) bool { return told[v] == reason })
+	}
 }
 
 // reasonsCover reports whether a wait ended when it was due. Each reason that counts, and comes in time, puts that off until 3 s
