@@ -23,6 +23,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
+- [Doors shun an edge for seconds after viewers can reach it again](mended-edge-is-still-shunned.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)

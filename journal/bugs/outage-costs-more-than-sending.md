@@ -23,4 +23,4 @@ The search was kept. The slower tick was not: the runs scatter more than it gain
 
 **What is left.** A third of the offers come in one second, as each client tries several doors before it believes `unfed`. Fewer tries would slow the failover from a split.
 
-**Test.** Only the scenario, since virtual time does not count the work of HTTP. `TestASoleFingerprintIsTheOneThatParsingFinds` covers the search.
+**Test.** Only the scenario, since virtual time does not count the work of HTTP. A schedule that compared the two was tried, and its outage cost half of what sending did. The scenario cannot be an expected failure either, since it passes about one run in three. `TestASoleFingerprintIsTheOneThatParsingFinds` covers the search.

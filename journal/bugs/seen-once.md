@@ -23,3 +23,4 @@ Four more came later:
 - During several faults of origins, [neither of a stream's senders was asked](origin-wakes-in-a-takeover.md) for a keyframe for 8 s.
 - On a busy machine, viewers who failed over to a stated edge heard `measuring`, and waited up to 7.9 s.
 - `overload/processor-2x` had [one `full` that the judge found false](../third-sweep.md).
+- Seed 304 of `scale/share` [broke P4 157 times](../four-hundred-thousand.md), and left a quarter of 2,020 viewers clean. Seeds 301, 302, 303 and 305 passed. Seed 202 failed on a starved machine.
