@@ -28,6 +28,7 @@ import (
 // valve is the path of one node's calls to another. While it is shut, their bytes wait, as they do in a cut or at a paused process.
 type valve struct {
 	shutUntil time.Time
+	drops     bool                 // calls fail, and never arrive
 	delay     func() time.Duration // of each write of the caller's
 	back      time.Duration        // of the next write of the other's
 }
@@ -65,6 +66,9 @@ func (v *valve) carry(from, to net.Conn, delay func() time.Duration) {
 	buffer := make([]byte, 1<<16)
 	for n, err := from.Read(buffer); err == nil; n, err = from.Read(buffer) {
 		time.Sleep(max(delay(), time.Until(v.shutUntil)))
+		if v.drops {
+			return
+		}
 		if _, err := to.Write(buffer[:n]); err != nil {
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/rpc"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/timed"
 )
 
@@ -17,21 +18,40 @@ const copyMessagesCall rpc.Method[[]timed.Copy, []uint64] = "copy-messages"
 
 const (
 	compareMessagesEvery = 250 * time.Millisecond
-	// A call is full with copiesPerCall streams or messages. With one more stream's whole log, it is still under a call's 1 MB.
+	// A call is full with copiesPerCall streams or messages. With one more stream's whole log, it is still under 1 MB.
 	copiesPerCall = 512
 )
 
-// shareMessages has an origin bring the others' timed messages up to its own, until the node closes. It makes no call while there are none.
-func (n *Node) shareMessages() error {
+// messageSource is an origin, or the hints of a node that is none.
+type messageSource interface {
+	SharedMessages() []timed.Copy
+	MessagesAfter(stream media.StreamID, serial uint64) []timed.Aged
+}
+
+func (n *Node) messages() messageSource {
 	if n.origin == nil {
-		return nil
+		return &n.posted
 	}
-	copyMessagesCall.Handle(n.calls, func(_ context.Context, copies []timed.Copy) (latest []uint64, _ error) {
-		for _, theirs := range copies {
-			latest = append(latest, n.origin.MergeMessages(theirs))
-		}
-		return latest, nil
-	})
+	return n.origin
+}
+
+// notePosted hears of each message that the node's door confirms, and how many origins have it.
+func (n *Node) notePosted(stream media.StreamID, message timed.Message, origins int) {
+	if n.origin == nil && (origins < len(n.peers().Running(fleet.Origin)) || !n.knowsEveryOrigin()) {
+		n.posted.Keep(stream, message)
+	}
+}
+
+// shareMessages brings the origins' timed messages up to the node's own, until it closes. It makes no call while there are none.
+func (n *Node) shareMessages() error {
+	if n.origin != nil {
+		copyMessagesCall.Handle(n.calls, func(_ context.Context, copies []timed.Copy) (latest []uint64, _ error) {
+			for _, theirs := range copies {
+				latest = append(latest, n.origin.MergeMessages(theirs))
+			}
+			return latest, nil
+		})
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	n.onClose(cancel)
 	go func() {
@@ -43,7 +63,7 @@ func (n *Node) shareMessages() error {
 				return
 			case <-ticks:
 			}
-			shared := n.origin.SharedMessages()
+			shared := n.messages().SharedMessages()
 			if len(shared) == 0 {
 				continue
 			}
@@ -76,7 +96,7 @@ func (n *Node) copyMessagesTo(ctx context.Context, others peers.Peers, other str
 		var lacking []timed.Copy
 		messages := 0
 		for i, ours := range streams {
-			if ours.Messages = n.origin.MessagesAfter(ours.Stream, latest[i]); len(ours.Messages) > 0 {
+			if ours.Messages = n.messages().MessagesAfter(ours.Stream, latest[i]); len(ours.Messages) > 0 {
 				lacking, messages = append(lacking, ours), messages+len(ours.Messages)
 			}
 			if messages >= copiesPerCall || messages > 0 && i == len(streams)-1 {

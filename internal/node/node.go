@@ -24,6 +24,7 @@ import (
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/hostcheck"
 	"spillway.example/spillway/internal/ops/webhook"
@@ -48,6 +49,7 @@ type Node struct {
 	calls       *rpc.Endpoint
 	permits     *permit.Peer
 	revocations *revocation.Service
+	posted      timed.Hints
 	webhooks    *webhook.Service // nil unless it is an origin
 	door        *frontdoor.Door
 	holders     *frontdoor.Holders
@@ -195,7 +197,7 @@ func (n *Node) serve() error {
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Proxied: p.URL != "", Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
 		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Homes: n.homes.sample, Unaccounted: n.unaccounted, FedAt: n.loads().FedAt, Draining: n.drain.begun.Load, Log: n.log,
-		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Packager: n.hlsHandler(),
+		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Packager: n.hlsHandler(), Posted: n.notePosted,
 		Refused: func(broadcast string, reason signal.Reason) { n.register.Refuse(mono.Now(), broadcast, reason) },
 	})
 	operators := admin.New(admin.Config{

@@ -30,7 +30,7 @@ func (n *Node) lockState() error {
 	if err := statefile.MakeDirectory(n.plan.StateDir); err != nil {
 		return fmt.Errorf("--state-dir: %w", err)
 	}
-	lock, err := os.OpenFile(n.plan.statePath("lock"), os.O_RDWR|os.O_CREATE, 0o600)
+	lock, err := os.Open(n.plan.StateDir) // which also works on a disk that is read-only
 	if err != nil {
 		return fmt.Errorf("--state-dir: %w", err)
 	}

@@ -60,6 +60,15 @@ func (b *backEnd) live() []string {
 }
 
 func TestALoneOriginKeepsItsUnsentWebhooksByDefault(t *testing.T) {
+	restartWithUnsentWebhooks(t, func(*Config) {})
+}
+
+func TestAnOriginThatIsGivenAStateDirectoryKeepsItsUnsentWebhooks(t *testing.T) {
+	directory := t.TempDir()
+	restartWithUnsentWebhooks(t, func(config *Config) { config.StateDir = directory })
+}
+
+func restartWithUnsentWebhooks(t *testing.T, change func(*Config)) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
@@ -73,7 +82,7 @@ func TestALoneOriginKeepsItsUnsentWebhooksByDefault(t *testing.T) {
 		<-n.Drain()
 		n.Close()
 		c.nodes, receiver.down = nil, false
-		c.add("all", "origin,edge", receiver.configure)
+		c.add("all", "origin,edge", receiver.configure, change)
 		if time.Sleep(time.Minute); len(receiver.events) < 2 {
 			t.Errorf("%d of 2 events have outlasted the restart", len(receiver.events))
 		}

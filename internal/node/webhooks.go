@@ -15,6 +15,8 @@ import (
 	"spillway.example/spillway/internal/ops/webhook"
 )
 
+const webhooksFile = "webhooks.json"
+
 func (p *plan) checkWebhook() error {
 	if receiver, err := url.Parse(p.Webhook); p.Webhook != "" && (err != nil || receiver.Scheme != "http" && receiver.Scheme != "https" || receiver.Host == "") {
 		return errors.New("--webhook: give a URL like https://example.com/spillway") // it is not quoted, since it may hold a password
@@ -36,7 +38,7 @@ func (n *Node) openWebhooks() error {
 		return fmt.Errorf("--webhook needs a directory for unsent events; give --state-dir: %w", err)
 	}
 	n.webhooks, err = webhook.New(webhook.Config{
-		Peers: n.peers(), URL: n.plan.Webhook, Ring: n.ring, StatePath: path,
+		Peers: n.peers(), URL: n.plan.Webhook, Ring: n.ring, StatePath: path, FormerPath: n.formerWebhooksPath(),
 		Senders: n.reportSenders, KnowsFleet: n.knowsEveryOrigin, Host: n.machine.Host, Log: n.log,
 	})
 	if err != nil {
@@ -47,16 +49,27 @@ func (n *Node) openWebhooks() error {
 
 // webhooksPath returns the file in which an origin keeps its webhooks, or "" if it has none.
 func (n *Node) webhooksPath() (string, error) {
-	const name = "webhooks.json"
 	if n.plan.Webhook == "" || n.plan.StateDir != "" || n.machine.WebhookDir == nil {
-		return n.plan.statePath(name), nil
+		return n.plan.statePath(webhooksFile), nil
 	}
 	directory, err := n.machine.WebhookDir(n.plan.Name)
 	if err != nil {
 		return "", err
 	}
 	n.log.Info("keeping unsent webhooks on disk", "directory", directory)
-	return filepath.Join(directory, name), statefile.MakeDirectory(directory)
+	return filepath.Join(directory, webhooksFile), statefile.MakeDirectory(directory)
+}
+
+// formerWebhooksPath returns the file that an origin had before it was given a state directory, or "" if it cannot have had one.
+func (n *Node) formerWebhooksPath() string {
+	if n.plan.Webhook == "" || n.plan.StateDir == "" || n.machine.WebhookDir == nil {
+		return ""
+	}
+	directory, err := n.machine.WebhookDir(n.plan.Name)
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(directory, webhooksFile)
 }
 
 func (n *Node) knowsEveryOrigin() bool {

@@ -20,10 +20,6 @@ import (
 const (
 	// A stream takes messagesPerSecond, after a burst of messageBurst.
 	messagesPerSecond, messageBurst = 10, 20
-	// messageLife is how long a stream's latest message outlasts its last sender: through a reconnect, but not until the next match.
-	messageLife = time.Minute
-	// sharedLife is how much of that time it is offered to other origins. They would otherwise give it back to one that had just let it go.
-	sharedLife = messageLife * 5 / 6
 	// maxMessageLogs is more than a fleet has streams. Beyond it, only streams with a sender here get a log.
 	maxMessageLogs = catalog.MaxStreams + MaxSenders
 )
@@ -66,7 +62,7 @@ type messageLogs map[media.StreamID]*messageLog
 
 // find returns nil for any other stream.
 func (logs messageLogs) find(now mono.Time, stream media.StreamID) *messageLog {
-	if l := logs[stream]; l != nil && l.idle(now) <= messageLife {
+	if l := logs[stream]; l != nil && l.idle(now) <= timed.Life {
 		return l
 	}
 	return nil
@@ -91,12 +87,13 @@ func (logs messageLogs) join(now mono.Time, s *sender, latest timed.Message) {
 
 // writeMessages puts messages into a frame. A keyframe that may begin a publication repeats those that the last one may have left out.
 // Even a sender on air can have one: it holds its frames back for a rival, and begins anew if that one wins and then goes.
+// So do the keyframes just after it, since an edge may begin its viewers at one of those.
 func (s *sender) writeMessages(now mono.Time, frame *media.Frame) {
-	log, repeat := s.messages.load(), 0
 	if frame.Key && s.orders.Settled&(1<<frame.Track) == 0 {
-		repeat = len(log.Owed(now))
+		s.unsettledAt[frame.Track] = now
 	}
-	s.messageWriter.Write(frame, log, repeat)
+	log := s.messages.load()
+	s.messageWriter.Write(frame, log, len(log.OwedSince(s.unsettledAt[frame.Track], now)))
 	s.messagesCarried.Store(s.messageWriter.Carried())
 }
 
@@ -116,7 +113,7 @@ func (o *Origin) MessageState(stream media.StreamID) timed.State {
 	defer o.mu.Unlock()
 	now := mono.Now()
 	log := o.messages.find(now, stream).load()
-	state := timed.State{Message: log.Latest(), Recent: log.Export(now, 0), Clock: now}
+	state := timed.State{Message: log.Latest(), Recent: log.Owed(now).Export(now), Clock: now}
 	if s := o.senderOnAir(stream); s != nil {
 		state.OnAir, state.Sent = true, s.messagesSent.Load()
 	}
@@ -137,7 +134,7 @@ func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 		return timed.Copy{}, signal.Refuse(signal.Unavailable, "the sender of %s has just left the air", post.Stream.Stream)
 	}
 	copyOf := func(log timed.Log) timed.Copy {
-		return timed.Copy{Stream: post.Stream, Sending: true, Messages: log.Export(now, min(post.Copied, log.Latest().Serial-1))}
+		return timed.Copy{Stream: post.Stream, Sending: true, Messages: log.After(min(post.Copied, log.Latest().Serial-1)).Owed(now).Export(now)}
 	}
 	s.messages.merge(now, post.Earlier, true)
 	switch repeated := s.messages.load().UpToRepeatOf(post.Message); {
@@ -156,6 +153,7 @@ func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 }
 
 // MergeMessages takes another origin's copy, and returns the serial number of the latest message that this one then has.
+// It returns zero if this one lacks earlier messages, which it needs to know the repeat of a post.
 func (o *Origin) MergeMessages(theirs timed.Copy) (latest uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -168,7 +166,10 @@ func (o *Origin) MergeMessages(theirs timed.Copy) (latest uint64) {
 		log.idleSince = max(log.idleSince, now.Add(-theirs.Idle))
 	}
 	log.merge(now, theirs.Messages, len(theirs.Messages) > 0 && o.senderOnAir(theirs.Stream) != nil)
-	return log.load().Latest().Serial
+	if latest = log.load().Latest().Serial; latest >= theirs.Latest && len(log.load()) < theirs.Kept {
+		return 0
+	}
+	return latest
 }
 
 // MessageOvertaken reports whether a message that another origin took has come too late for the frames of the sender on air here.
@@ -184,10 +185,10 @@ func (o *Origin) SharedMessages() (copies []timed.Copy) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := mono.Now()
-	maps.DeleteFunc(o.messages, func(_ media.StreamID, l *messageLog) bool { return l.idle(now) > messageLife })
+	maps.DeleteFunc(o.messages, func(_ media.StreamID, l *messageLog) bool { return l.idle(now) > timed.Life })
 	for stream, log := range o.messages {
-		if len(log.load()) > 0 && log.idle(now) < sharedLife {
-			copies = append(copies, timed.Copy{Stream: stream, Idle: log.idle(now), Sending: log.senders > 0})
+		if len(log.load()) > 0 && log.idle(now) < timed.SharedLife {
+			copies = append(copies, timed.Copy{Stream: stream, Idle: log.idle(now), Sending: log.senders > 0, Kept: len(log.load()), Latest: log.load().Latest().Serial})
 		}
 	}
 	return copies
@@ -198,5 +199,5 @@ func (o *Origin) MessagesAfter(stream media.StreamID, serial uint64) []timed.Age
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	now := mono.Now()
-	return o.messages.find(now, stream).load().Export(now, serial)
+	return o.messages.find(now, stream).load().After(serial).Export(now)
 }

@@ -20,6 +20,8 @@ import (
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/web"
 )
 
@@ -43,8 +45,10 @@ type Config struct {
 	Draining        func() bool
 	HasFleetsSecret func() bool // whether the node is known to have the secret that its fleet signs with
 	MayLackMembers  func() bool // whether nodes may be running that Members does not name
-	Packager        Packager    // nil unless the node is one
-	Log             *slog.Logger
+	// Posted hears of each timed message that the door confirms, and how many origins have it.
+	Posted   func(stream media.StreamID, message timed.Message, origins int)
+	Packager Packager // nil unless the node is one
+	Log      *slog.Logger
 
 	// Refused, if it is set, is told of each refused viewer who had a right to watch the broadcast.
 	Refused func(broadcast string, reason signal.Reason)

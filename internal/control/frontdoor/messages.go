@@ -100,6 +100,7 @@ func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	if err := post.spread(context.WithoutCancel(r.Context()), taken); err != nil {
 		return err
 	}
+	d.config.Posted(stream, taken.Messages[len(taken.Messages)-1].Message, post.copies+1)
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
@@ -120,6 +121,7 @@ type posting struct {
 	stream   media.StreamID
 	origins  []string // those that are yet to have it
 	owner    string   // the one that has taken it, unless that is of the previous release
+	copies   int      // how many of the others are known to have it
 	deadline time.Time
 	states   map[string]originState // of those that answered the survey
 }
@@ -223,7 +225,9 @@ func (p *posting) spread(ctx context.Context, taken timed.Copy) error {
 			if signal.IsRefusal(answer.err) && signal.AsRefusal(answer.err).Reason == signal.Unavailable {
 				return answer.err
 			}
-			missed = missed || answer.err != nil
+			if missed = missed || answer.err != nil; answer.err == nil {
+				p.copies++
+			}
 			p.takenBy(answer.origin)
 		case <-late:
 			clear(p.states)

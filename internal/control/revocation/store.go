@@ -6,7 +6,10 @@
 package revocation
 
 import (
+	"errors"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 
@@ -29,7 +32,8 @@ type Store struct {
 
 	saving       sync.Mutex
 	file         statefile.File[stored]
-	savedChanges uint64 // zero at the start, so that a file without a checksum soon gets one
+	directory    os.FileInfo // from which the file was read
+	savedChanges uint64      // zero at the start, so that a file without a checksum soon gets one
 }
 
 // Open reads a node's file, or begins one. With an empty path, the list is only in memory.
@@ -38,6 +42,11 @@ func Open(path string) (*Store, error) {
 	kept, err := s.file.Load()
 	if err != nil {
 		return nil, err
+	}
+	if s.durable() {
+		if s.directory, err = os.Stat(filepath.Dir(path)); err != nil {
+			return nil, err
+		}
 	}
 	s.list.merge(kept.Entries)
 	if kept.Entries == nil {
@@ -57,11 +66,30 @@ func (s *Store) save() error {
 		return nil
 	}
 	entries, upTo := s.list.since(0, math.MaxInt, nil)
-	err := s.disk.Watch(func() error { return s.file.Save(stored{entries}) })
+	err := s.disk.Watch(func() error { return s.write(entries) })
 	if err == nil {
 		s.savedChanges = upTo
 	}
 	return err
+}
+
+var errOtherDirectory = errors.New("the state directory has been unmounted or replaced; put it back, or restart the node")
+
+// write fails if the entries have not gone where the next start will look, as under a bare mount point.
+func (s *Store) write(entries []Entry) error {
+	if !s.inPlace() {
+		return errOtherDirectory
+	}
+	err := s.file.Save(stored{entries})
+	if err == nil && !s.inPlace() {
+		return errOtherDirectory
+	}
+	return err
+}
+
+func (s *Store) inPlace() bool {
+	directory, err := os.Stat(filepath.Dir(s.file.Path))
+	return err == nil && os.SameFile(directory, s.directory)
 }
 
 // Problem returns why the file cannot be written, or nil.

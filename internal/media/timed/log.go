@@ -75,9 +75,17 @@ func (l Log) Owed(now mono.Time) Log {
 	return l
 }
 
-// Export returns those of the Owed messages that are above a serial number, for another origin.
-func (l Log) Export(now mono.Time, after uint64) (messages []Aged) {
-	for _, entry := range l.After(after).Owed(now) {
+// OwedSince returns what was Owed at a possible change of sender, for as long as viewers may yet enter the new publication.
+func (l Log) OwedSince(change, now mono.Time) Log {
+	if now.Sub(change) > takeoverSpan {
+		return nil
+	}
+	return l.Owed(change)
+}
+
+// Export returns the messages for another origin.
+func (l Log) Export(now mono.Time) (messages []Aged) {
+	for _, entry := range l {
 		messages = append(messages, Aged{entry.Message, now.Sub(entry.At)})
 	}
 	return messages
@@ -95,6 +103,9 @@ type Copy struct {
 	Idle     time.Duration // for how long the stream has had no sender, as far as the origin knows
 	Sending  bool          // it has one at that origin
 	Messages []Aged
+	// Kept and Latest describe that origin's log, so that one which has started can tell that it lacks earlier messages.
+	Kept   int    `codec:",omitempty"`
+	Latest uint64 `codec:",omitempty"`
 }
 
 // CopyOf returns the copy of a message that has just been posted.

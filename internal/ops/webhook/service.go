@@ -43,6 +43,7 @@ type Config struct {
 	URL        string // empty if this origin only reports its senders to the others
 	Ring       *secret.Ring
 	StatePath  string // empty if it keeps nothing on disk
+	FormerPath string // where it kept its state before, or empty
 	Senders    func() Report
 	KnowsFleet func() bool // whether the members include every origin that may be running
 	Host       host.Host
@@ -90,6 +91,9 @@ func New(config Config) (*Service, error) {
 		return nil, err
 	}
 	s.tracker.adopt(time.Now(), kept)
+	if err := s.moveFormerFile(); err != nil {
+		config.Log.Warn("unsent webhooks could not be moved to the state directory", "error", err)
+	}
 	reportCall.Handle(config.Calls, s.report)
 	historyCall.Handle(config.Calls, s.page)
 	shareCall.Handle(config.Calls, s.adopt)
@@ -206,7 +210,7 @@ func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (
 // askEdges asks a few edges about the streams that are missing from the reports, and about the origins that gave none.
 func (s *Service) askEdges(ctx context.Context, silent []string) (notLive []media.StreamID, gone bool) {
 	s.mu.Lock()
-	missing := s.tracker.missing()
+	missing := s.tracker.missing(time.Now())
 	s.mu.Unlock()
 	if len(missing) == 0 {
 		return nil, false

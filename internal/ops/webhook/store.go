@@ -2,10 +2,14 @@ package webhook
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
+	"spillway.example/spillway/internal/base/statefile"
 	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/rpc"
 )
@@ -81,6 +85,21 @@ func (s *Service) save(version uint64) {
 	case <-w.done:
 	case <-time.After(diskPatience):
 	}
+}
+
+// moveFormerFile takes in the events that the origin kept elsewhere before.
+func (s *Service) moveFormerFile() error {
+	kept, err := statefile.File[[]History]{Path: s.config.FormerPath, Version: fileVersion}.Load()
+	if errors.Is(err, fs.ErrPermission) { // the origin cannot have written it either
+		return nil
+	} else if err != nil || len(kept) == 0 {
+		return err
+	}
+	s.tracker.adopt(time.Now(), kept)
+	if err := s.file.Save(s.tracker.changedSince(0)); err != nil {
+		return err
+	}
+	return os.Remove(s.config.FormerPath)
 }
 
 // share sends histories to an origin, and reports whether it took them all.

@@ -151,7 +151,7 @@ func (t *tracker) noteOnAir(now time.Time, s *stream, airing Airing, round surve
 		}
 		t.change(now, s, func() {
 			// No origin was running to see this outage.
-			if last.live() && round.whole && s.OnAirAt != 0 && longGone && time.UnixMilli(airing.Since).Sub(lastOnAir) > endGrace {
+			if last.live() && (round.whole || round.othersGone) && s.OnAirAt != 0 && longGone && time.UnixMilli(airing.Since).Sub(lastOnAir) > endGrace {
 				s.add(s.end(SenderLost))
 			}
 			s.add(s.Latest.thenOnAir(now.UnixMilli(), airing))
@@ -189,10 +189,10 @@ func (t *tracker) observeOwn(now time.Time, own Report) {
 	}
 }
 
-// missing returns the streams that have been on air, were not in the last round, and have yet to end.
-func (t *tracker) missing() (ids []media.StreamID) {
+// missing returns the streams that have been on air, were not in the last round or not lately, and have yet to end.
+func (t *tracker) missing(now time.Time) (ids []media.StreamID) {
 	for id, s := range t.streams {
-		if s.Latest.live() && !s.missingAt.IsZero() {
+		if s.Latest.live() && (!s.missingAt.IsZero() || now.Sub(time.UnixMilli(s.OnAirAt)) > endGrace) {
 			ids = append(ids, id)
 		}
 	}

@@ -120,3 +120,16 @@ func isNeedless(event Event, received []Event) bool {
 	next, _ := slices.BinarySearchFunc(received, event, byTime)
 	return received[next-1].sameState(event) || !event.live() && next < len(received) && received[next].Type != Started
 }
+
+func TestAnOutageThatNoOriginSawEndsTheStreamOnceAnEdgeRulesOutTheOthers(t *testing.T) {
+	for gone, want := range map[bool][]Type{true: {Started, Ended, Started}, false: {Started, Takeover}} {
+		origin := new(tracker)
+		for _, now := range []time.Time{time.Unix(100, 0), time.Unix(125, 0)} {
+			report := Report{OnAir: []Airing{{Stream: game, Origin: "origin", Since: now.UnixMilli()}}}
+			origin.observe(now, survey{began: now, reports: map[string]Report{"origin": report}, othersGone: gone && len(origin.missing(now)) > 0})
+		}
+		if got := origin.streams[game].Pending; !slices.EqualFunc(got, want, func(e Event, kind Type) bool { return e.Type == kind }) {
+			t.Errorf("got %+v, want %v", got, want)
+		}
+	}
+}

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/sim/virtual"
+)
+
+func TestAMessageThatOnlyADeadOriginHadIsStillTheLatest(t *testing.T) {
+	t.Parallel()
+	loseTheOnlyOriginWithAMessage(t, 2)
+}
+
+func TestAMessageOutlastsTheOriginAtWhoseDoorItWasPosted(t *testing.T) {
+	t.Parallel()
+	if !testkit.ExpectFailure(t, `brought \["1:0"\], not \["2:0"\]`) {
+		loseTheOnlyOriginWithAMessage(t, 0)
+	}
+}
+
+func loseTheOnlyOriginWithAMessage(t *testing.T, door int) {
+	virtual.Test(t, func(t *testing.T) {
+		c, doors, paths := newMessageFleet(t)
+		c.sendGame(0, 2)
+		c.sendGame(1, 1)
+		c.expect(c.postMessage(doors[0], token.Publish, "1:0"), 204, "")
+		paths["one>two"].drops, paths["a>two"].drops = true, true
+		c.expect(c.postMessage(c.nodes[door], token.Publish, "2:0"), 204, "")
+		time.Sleep(3 * time.Second)
+		c.nodes[0].Close()
+		paths["a>two"].drops = false
+		time.Sleep(15 * time.Second)
+		c.wantMessages(c.joinGame(doors[1]), "2:0")
+	})
+}
+
+func TestAnOriginThatStartsLearnsTheKeysOfEarlierPosts(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		_, edge := c.add("one", "origin"), c.add("edge", "edge")
+		first := c.sendGame(0, 2)
+		post := func(text string) {
+			c.expect(c.do(http.MethodPost, edge.self.URL+"/messages/cup/game", text, "Authorization", "Bearer "+c.token(token.Publish, "cup"), "Idempotency-Key", text), 204, "")
+			time.Sleep(6 * time.Second)
+		}
+		post("1:0")
+		post("2:0")
+		c.add("two", "origin")
+		c.sendGame(2, 1)
+		first.Close()
+		time.Sleep(6 * time.Second)
+		post("1:0")
+		c.wantMessages(c.joinGame(edge), "2:0")
+	})
+}
