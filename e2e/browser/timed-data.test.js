@@ -61,3 +61,22 @@ test('messages and SEI come with their frames, once each, and a late joiner gets
   await page.getByText(SCORE, { exact: true }).waitFor();
   await page.screenshot({ path: `${ROOT}/reports/browser/message.png` });
 });
+
+test('the data of frames that a drained session has buffered is not dropped with them', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
+  await page.route('**/source/**', (route) => route.fulfill({ path: `${ROOT}/web/assets/${route.request().url().split('/source/')[1]}` }));
+  const shown = await page.evaluate(`import('/source/player/picture.js').then(({ Picture }) => {
+    const [picture, shown] = [new Picture('game'), []];
+    picture.timedData.show = ({ timestamp }) => shown.push(timestamp);
+    picture.voice.follow = () => {};
+    const line = (stamps, fields) => ({
+      ...fields, poll() {}, reach() {}, movedAt: performance.now(), video: { track: document.createElement('canvas').captureStream().getTracks()[0] },
+      takeSEI: (upTo = fields.cursor) => stamps.splice(0, stamps.filter((stamp) => stamp <= upTo).length).map((timestamp) => ({ timestamp })),
+    });
+    const [old, next] = [line([10, 20, 30, 40], { cursor: 10, handover: 30 }), line([40, 50], { after: 30, first: 40, cursor: 40 })];
+    for (const newest of [old, old, next, next]) picture.follow(performance.now(), newest, true);
+    return shown;
+  })`);
+  assert.deepEqual(shown, [10, 20, 30, 40]);
+});

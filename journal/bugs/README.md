@@ -97,9 +97,16 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
 - [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
+- [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
 
 ## Fixed
 
+- [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)
+- [A state disk that was read-only stopped a start, and one that was gone took writes](state-disk-is-read-only-or-gone.md)
+- [Giving an origin a state directory dropped its unsent webhooks](state-dir-drops-stored-webhooks.md)
+- [An outage of all origins was reported as a takeover](outage-of-all-origins-has-no-end.md)
+- [A restarted origin did not know the keys of earlier posts](restarted-origin-forgets-post-keys.md)
+- [Viewers entered a publication at a keyframe without the owed messages](later-keyframe-lacks-owed-messages.md)
 - [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)

@@ -88,9 +88,12 @@ export class Line {
     this.#seiPort = tapSEI(this.video, (frame) => this.#sei.push(frame));
   }
 
-  /** Returns, once, the SEI of the frames up to `cursor`. */
-  takeSEI() {
-    const waiting = this.#sei.findIndex(({ timestamp }) => this.cursor === undefined || isBefore(this.cursor, timestamp));
+  /**
+   * Returns, once, the SEI of the frames up to a cursor.
+   * @param {number} [cursor]
+   */
+  takeSEI(cursor = this.cursor) {
+    const waiting = this.#sei.findIndex(({ timestamp }) => cursor === undefined || isBefore(cursor, timestamp));
     return this.#sei.splice(0, waiting < 0 ? Infinity : waiting);
   }
 

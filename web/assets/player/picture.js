@@ -134,6 +134,7 @@ export class Picture {
     const shown = { cursor: this.cursor, publication: this.#publication, movedAt: this.#movedAt, handover: this.#handover, running };
     const step = newest.outdated ? 'hold' : changeover(shown, newest);
     newest.outdated ||= step === 'ask';
+    if (step === 'show' && this.line) this.#showTimedData(this.line, newest.after); // no line will show the frames still in its buffer
     if (step !== 'keep') this.hold();
     if (step === 'show') this.#show(newest);
   }
@@ -247,9 +248,10 @@ export class Picture {
   /**
    * A line may have run beside the last one, whose frames' data has been shown already.
    * @param {Line} line
+   * @param {number} [upTo] by default, its last frame
    */
-  #showTimedData(line) {
-    for (const frame of line.takeSEI()) {
+  #showTimedData(line, upTo) {
+    for (const frame of line.takeSEI(upTo)) {
       if (this.#cursorAtAttach !== undefined && isBefore(frame.timestamp - 1, this.#cursorAtAttach)) continue;
       this.#cursorAtAttach = undefined;
       this.timedData.show(frame);

@@ -1,0 +1,17 @@
+# A drain dropped the messages in the player's buffer
+
+Ids: feed-8 of 872eb005
+
+State: fixed
+
+Found by: a model tester of the clients and connectors
+
+**How it showed.** With a playout delay of 500 ms and no migration, our player missed 24 messages in 8 moves.
+
+**Cause.** It shows the new session at its first frame, while the old one still has frames in its buffer. Their data went with them.
+
+**Fix.** At that change it fires the old session's data up to where the new one begins. Waiting for the old buffer would only skip as many of the new session's frames.
+
+**Cost.** Those events come early by up to the playout delay, as the picture does.
+
+**Test.** The last of `e2e/browser/timed-data.test.js`.
