@@ -121,6 +121,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)
 - [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
 - [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
+- [A layer that paused while a queue drained came back too early](returning-layer-is-placed-early.md)
 - [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
 - [AAC with a spelled-out layout stayed silent after an outage of SRT](srt-forgot-a-spelled-out-layout.md)
 - [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)

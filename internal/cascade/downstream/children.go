@@ -7,6 +7,7 @@ package downstream
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -110,8 +111,8 @@ type Children struct {
 	uplink uplink
 	work   work
 
-	originZones  []string      // at an origin: the zones that have one
-	drafted      topology.Tier // at an origin that lacks arbiters: the lowest tier that must arbitrate
+	originZones  map[string]string // by name
+	drafted      topology.Tier     // at an origin that lacks arbiters: the lowest tier that must arbitrate
 	relayHeardAt mono.Time
 	announced    int64     // the directory's version at the last call of Send
 	roundAt      mono.Time // when the latest round began
@@ -123,7 +124,7 @@ type Children struct {
 func New(self topology.Peer, owner Owner, port *hop.Port, feeds *feed.Set, edges *loads.Table, log *slog.Logger) *Children {
 	return &Children{
 		self: self, owner: owner, port: port, feeds: feeds, edges: edges, log: log,
-		warnings: rate.Sometimes{First: 8, Interval: 10 * time.Second}, byLink: map[hop.LinkID]*child{}, originZones: []string{self.Zone},
+		warnings: rate.Sometimes{First: 8, Interval: 10 * time.Second}, byLink: map[hop.LinkID]*child{},
 	}
 }
 
@@ -261,23 +262,29 @@ func (d *Children) AnyServes(now mono.Time, score int) bool {
 
 // SetOrigins takes the fleet's origins, among its other nodes.
 func (d *Children) SetOrigins(peers []topology.Peer) {
-	d.originZones = append(d.originZones[:0], d.self.Zone)
+	d.originZones = map[string]string{}
 	for _, peer := range peers {
-		if peer.Tier == topology.Origin && !slices.Contains(d.originZones, peer.Zone) {
-			d.originZones = append(d.originZones, peer.Zone)
+		if peer.Tier == topology.Origin {
+			d.originZones[peer.Name] = peer.Zone
 		}
 	}
 }
 
-// RoundTrips returns the shortest and the longest round trip to a child that is in touch, and may be the first to pass word between origins.
-// If every origin's zone has a child, word need not go through any other zone.
-func (d *Children) RoundTrips(now mono.Time) (nearest, farthest time.Duration) {
-	anyZone := slices.ContainsFunc(d.originZones, func(zone string) bool {
+// RoundTrips returns the shortest and the longest round trip to a child that is in touch, and may be the first to pass word
+// between this origin and the named one, or any if that is unknown. If the zones of both have a child, word need not go through any other zone.
+func (d *Children) RoundTrips(now mono.Time, origin string) (nearest, farthest time.Duration) {
+	zones := []string{d.self.Zone}
+	if zone, listed := d.originZones[origin]; listed {
+		zones = append(zones, zone)
+	} else if origin != d.self.Name {
+		zones = slices.AppendSeq(zones, maps.Values(d.originZones))
+	}
+	anyZone := slices.ContainsFunc(zones, func(zone string) bool {
 		return !slices.ContainsFunc(d.all, func(c *child) bool { return c.zone == zone && c.inTouch(now) })
 	})
 	nearest = hop.MaxRTT
 	for _, c := range d.all {
-		if c.inTouch(now) && (anyZone || slices.Contains(d.originZones, c.zone)) {
+		if c.inTouch(now) && (anyZone || slices.Contains(zones, c.zone)) {
 			nearest, farthest = min(nearest, c.rtt), max(farthest, c.rtt)
 		}
 	}

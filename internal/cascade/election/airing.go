@@ -93,7 +93,7 @@ func (s *Sender) giveWay(now mono.Time, bid wire.Bid) {
 		a.delay = 0
 	}
 	if bid.Delay > 0 {
-		_, farthest := o.around.RoundTrips(now)
+		_, farthest := o.around.RoundTrips(now, o.name)
 		a.delay, a.delayUntil = max(a.delay, bid.Delay+farthest), now.Add(o.timing.BidLife)
 	}
 	if bid.Yield {

@@ -208,7 +208,7 @@ func (s *Sender) challenge(now mono.Time) wire.Bid {
 
 // delayFor returns how long the frames on air must wait, if a keyframe that follows them takes lag from capture.
 func (s *Sender) delayFor(now mono.Time, lag time.Duration) time.Duration {
-	_, farthest := s.origin.around.RoundTrips(now)
+	_, farthest := s.origin.around.RoundTrips(now, s.contest.Epoch.Origin)
 	return splice.UnknownLag + lag + farthest + s.origin.timing.YieldSlack
 }
 
@@ -293,7 +293,7 @@ func (s *Sender) tryToStart(now mono.Time, wall time.Time) {
 		return
 	}
 	resumes, vacant := s.candidate.Resumes(now), s.vacant(now)
-	nearest, farthest := s.origin.around.RoundTrips(now)
+	nearest, farthest := s.origin.around.RoundTrips(now, s.contest.Epoch.Origin)
 	// A better bid that crossed this one is heard of within two round trips.
 	won := vacant && s.state == bidding && s.isNamed(now) && now.Sub(c.namedSince) >= 2*farthest
 	unopposed := !s.hasRival(now) && (resumes || vacant && (!s.rank.StandsBy || !s.arrivals.isMain(s.held[0].Frame)))

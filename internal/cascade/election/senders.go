@@ -34,8 +34,8 @@ const (
 
 // Surroundings is what Senders needs to know of its origin's children.
 type Surroundings interface {
-	// RoundTrips returns the shortest and the longest round trip to a child that passes word between origins.
-	RoundTrips(now mono.Time) (nearest, farthest time.Duration)
+	// RoundTrips returns the shortest and the longest round trip to a child that passes word to and from an origin.
+	RoundTrips(now mono.Time, origin string) (nearest, farthest time.Duration)
 	// Unheard reports whether no child may be hearing the origin.
 	Unheard() bool
 	// Outdone reports whether that has lasted so long that senders should be sent to another origin.

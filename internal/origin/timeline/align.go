@@ -86,6 +86,8 @@ func (k *rtpClock) align(now mono.Time, lead *rtpClock) {
 		k.driftSince = 0
 	case k.driftSince == 0:
 		k.driftSince = now
+	case basis == byArrival && min(k.arrived, lead.arrived).Sub(k.driftSince) < driftTime:
+		// One of the two has paused, and its arrivals tell of the path as it was.
 	case now.Sub(k.driftSince) >= driftTime:
 		k.offset, k.evidence, k.driftSince = offset, basis, 0
 	}

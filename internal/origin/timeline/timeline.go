@@ -78,7 +78,7 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 	if k.audio && t.lead == nil && !t.soundOnly {
 		return
 	}
-	if shift := k.shift; k.advance(timestamp, arrived, &t.jump) {
+	if shift := k.shift; k.advance(timestamp, arrived, t.gainedSince(k), &t.jump) {
 		if k == t.lead {
 			t.liveMargin -= max(shift-k.shift, 0) // it has dropped that much of a backlog
 		}
@@ -91,6 +91,9 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 	}
 	l, _ := t.lullOf(k)
 	k.note(l.open() || t.uplink.queued())
+	for i := range t.tracks {
+		k.transits[i] = t.tracks[i].transit.Value()
+	}
 	t.uplink.note(arrived, k.lateness())
 	k.held = append(k.held, pending{frame, k.time, l.waiting(now)})
 	switch {
@@ -110,6 +113,16 @@ func (t *Timeline) Add(now mono.Time, frame *media.Frame, timestamp uint32, arri
 	if k.audio && !k.placed() {
 		k.dropHeld()
 	}
+}
+
+// gainedSince returns how much quicker the other tracks have shown the path to be, since a track's latest frame.
+func (t *Timeline) gainedSince(k *rtpClock) (gained media.Position) {
+	for i := range t.tracks {
+		if other := &t.tracks[i]; other.began != 0 && other.began < k.arrived {
+			gained = max(gained, k.transits[i]-other.transit.Value())
+		}
+	}
+	return gained
 }
 
 // follow makes another layer the lead.

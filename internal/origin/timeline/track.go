@@ -37,6 +37,7 @@ type rtpClock struct {
 	stood     media.Position               // by how much more than that its arrival was
 	shift     media.Position               // the sum of the jumps taken out
 	transit   recent.Least[media.Position] // of arrival less time
+	transits  [media.Tracks]media.Position // every track's, when its latest frame came
 	heldUp    bool                         // it has been late ever since it stood still
 
 	reportTransit recent.Least[media.Position] // of a report's arrival less its wall clock
@@ -70,7 +71,8 @@ type jump struct {
 }
 
 // advance moves the track's time to that of a new frame, and reports whether its clock jumped.
-func (k *rtpClock) advance(timestamp uint32, arrived mono.Time, latest *jump) (jumped bool) {
+// The frame may be early by what the path has gained since the last one.
+func (k *rtpClock) advance(timestamp uint32, arrived mono.Time, gained media.Position, latest *jump) (jumped bool) {
 	before, elapsed := k.time, media.Ticks(arrived.Sub(k.arrived))
 	if k.began == 0 {
 		k.began, k.timestamp, k.arrived, k.time = arrived, timestamp, arrived, k.shift
@@ -83,7 +85,7 @@ func (k *rtpClock) advance(timestamp uint32, arrived mono.Time, latest *jump) (j
 	k.time = k.timeOf(timestamp)
 	step, lateness := k.time-before, k.lateness()
 	k.stood = elapsed - step
-	switch jumped = lateness < -jumpEarly || step < -jumpBack; {
+	switch jumped = lateness+gained < -jumpEarly || step < -jumpBack; {
 	case jumped:
 		k.shift += latest.match(arrived, lateness)
 		k.time = k.timeOf(timestamp)

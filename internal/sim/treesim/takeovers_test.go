@@ -71,16 +71,16 @@ func TestOriginsThatShareNoRelayLeaveThePrimaryOnAir(t *testing.T) {
 	})
 }
 
-func TestAFarZoneWithoutAnOriginSlowsNoTakeover(t *testing.T) {
+func TestAFarZoneWithoutAnOriginSlowsNoTakeover(t *testing.T) { takeOverBesideAFarZone(t, 2) }
+
+func TestAFarOriginWithoutASenderSlowsNoTakeover(t *testing.T) { takeOverBesideAFarZone(t, 4) }
+
+// takeOverBesideAFarZone has both senders in one zone. A fourth origin is in the other.
+func takeOverBesideAFarZone(t *testing.T, origins int) {
 	eachSeed(t, 20, func(w *world) {
 		far := 150*time.Millisecond + w.upTo(130*time.Millisecond)
-		w.delay = func(a, b *host) time.Duration {
-			if a.Zone == b.Zone {
-				return time.Millisecond
-			}
-			return far
-		}
-		w.build(shape{origins: 2, relays: 4, edges: 2, zones: 2})
+		w.delay = zonesApart(far)
+		w.build(shape{origins: origins, relays: 4, edges: 2, zones: 2})
 		w.origins[1].Zone, w.listed[1].Zone = w.origins[0].Zone, w.origins[0].Zone
 		e := stockEncoder
 		e.keyInterval, w.edges = 200*time.Millisecond, w.edges[:1]
@@ -93,6 +93,30 @@ func TestAFarZoneWithoutAnOriginSlowsNoTakeover(t *testing.T) {
 		w.require(got.stall < 500*time.Millisecond && got.lag < time.Second, "the way back: %+v", got)
 		w.requireStates(primary, standby)
 	})
+}
+
+func TestAPrimaryTakesItsStreamBackFromAStandbyInAFarZone(t *testing.T) {
+	eachSeed(t, 30, func(w *world) {
+		far := 50*time.Millisecond + w.upTo(230*time.Millisecond)
+		w.delay = zonesApart(far)
+		w.build(shape{origins: 2, relays: 4, edges: 2, zones: 2})
+		primary, standby := w.besideAStandby(stockEncoder, noTrail)
+		mend := w.breakSender(primary, 0)
+		w.run(6 * time.Second)
+		mend()
+		got := w.measure(steady + 6*time.Second)
+		w.require(got.stall < time.Second/2+5*far, "%v apart, the way back: %+v", far, got)
+		w.requireStates(primary, standby)
+	})
+}
+
+func zonesApart(far time.Duration) func(a, b *host) time.Duration {
+	return func(a, b *host) time.Duration {
+		if a.Zone == b.Zone {
+			return time.Millisecond
+		}
+		return far
+	}
 }
 
 // restartAnEdgeAfterThePictureStops first has a group grow so long that parents let it go, since another can be asked for.
