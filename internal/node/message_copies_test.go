@@ -58,3 +58,32 @@ func TestAnOriginThatStartsLearnsTheKeysOfEarlierPosts(t *testing.T) {
 		c.wantMessages(c.joinGame(edge), "2:0")
 	})
 }
+
+func TestARecentMessageOutlastsTheOnlyOrigin(t *testing.T) {
+	t.Parallel()
+	replaceTheOnlyOrigin(t, 5*time.Second)
+}
+
+func TestAnOldMessageOutlastsTheOnlyOrigin(t *testing.T) {
+	t.Parallel()
+	if !testkit.ExpectFailure(t, `brought \[\], not \["1:0"\]`) {
+		replaceTheOnlyOrigin(t, time.Minute)
+	}
+}
+
+func replaceTheOnlyOrigin(t *testing.T, after time.Duration) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		origin, edge := c.add("one", "origin"), c.add("edge", "edge")
+		sender := c.sendGame(0, 1)
+		c.expect(c.postMessage(edge, token.Publish, "1:0"), 204, "")
+		time.Sleep(after)
+		sender.Close()
+		<-origin.Drain()
+		origin.Close()
+		c.nodes = c.nodes[1:]
+		c.add("two", "origin")
+		c.sendGame(1, 1)
+		c.wantMessages(c.joinGame(edge), "1:0")
+	})
+}

@@ -37,7 +37,7 @@ func (n *Node) messages() messageSource {
 
 // notePosted hears of each message that the node's door confirms, and how many origins have it.
 func (n *Node) notePosted(stream media.StreamID, message timed.Message, origins int) {
-	if n.origin == nil && (origins < len(n.peers().Running(fleet.Origin)) || !n.knowsEveryOrigin()) {
+	if n.origin == nil && (origins == 1 || origins < len(n.peers().Running(fleet.Origin)) || !n.knowsEveryOrigin()) {
 		n.posted.Keep(stream, message)
 	}
 }

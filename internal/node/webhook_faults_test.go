@@ -177,3 +177,23 @@ func TestEveryStreamEndsAlthoughOriginsCountedItsOutageDifferently(t *testing.T)
 		})
 	}
 }
+
+func TestAnIdleFarOriginDelaysNoStart(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, "the start took over 1 s") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c, paths := newCluster(t), valves{}
+		receiver := c.newBackEnd()
+		home := c.add("a-home", "origin,edge", receiver.configure, paths.to(c, "far"))
+		c.add("far", "origin", receiver.configure)
+		paths["a-home>far"].delay = func() time.Duration { return 600 * time.Millisecond }
+		time.Sleep(3 * time.Second)
+		c.publishAt(home, "a-home", "game", 0)
+		if time.Sleep(time.Second); !receiver.has(webhook.Started) {
+			t.Error("the start took over 1 s")
+		}
+		c.eventually("the start is sent", func() bool { return receiver.has(webhook.Started) })
+	})
+}

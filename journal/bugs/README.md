@@ -40,6 +40,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
+- [A far origin delays webhooks](far-origin-delays-webhooks.md)
 
 ## Partly fixed
 

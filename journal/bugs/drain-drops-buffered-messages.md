@@ -10,7 +10,7 @@ Found by: a model tester of the clients and connectors
 
 **Cause.** It shows the new session at its first frame, while the old one still has frames in its buffer. Their data went with them.
 
-**Fix.** At that change it fires the old session's data up to where the new one begins. Waiting for the old buffer would only skip as many of the new session's frames.
+**Fix.** Whenever a picture lets go of a line, it fires that line's data up to where the next one begins. Doing so only as the new line is shown still lost 22 messages, since the old session is usually let go before that. Waiting for the old buffer would only skip as many of the new session's frames.
 
 **Cost.** Those events come early by up to the playout delay, as the picture does.
 

@@ -7,12 +7,14 @@ Only two of the ten had no finding. There was no time to tell bugs from mistakes
 
 | Seeds | Finding |
 |---|---|
-| 9103, 9109 | The latest timed message is missing |
-| 9103, 9105, 9107 | Webhooks come in an impossible order |
-| 9109 | The audience's peak falls |
+| 9103, 9109 | The latest timed message is missing. In 9109 [the only origin had restarted](only-copy-of-a-message-dies.md) |
+| 9103, 9105, 9107 | Webhooks come in an impossible order. That did not recur in 9103 and 9107 at 872eb005 |
+| 9109 | The audience's peak falls. The only origin had restarted, which the manual allows |
 | 9102, 9104 | Stock viewers are dark for good: apparently N33, and with no usable edge |
 | 9107, 9108 | Frames are lost, and video is late |
-| Not recorded | The session log has two lines for a session |
+| Not recorded | The session log has two lines for a session. One cause is trace-8 of 872eb005 |
 
-Model testers also left these leads. A lone origin refused senders for 5 s as having no processor time, after a pause of 7 s. An origin sent `takeover` without `ended` after all three had been down.
+Model testers also left these leads. A lone origin refused senders for 5 s as having no processor time, after a pause of 7 s.
 7.1 AAC by RTMP ended a feed. One replay lacked 17 stored pictures after both layers had paused. By its code, the player drops a refusal that comes after its search was called off.
+
+Thirteen more campaigns at 872eb005, with far zones, TCP and ICE restarts, showed no damaged or repeated frame, no excess keyframe request and no missed revocation. Those testers' leads are not traced either. Edges went on dialling stopped relays, and their goroutines rose from 80 to 150 over 60 replacements. Origins of two releases sent `takeover` after `ended`. Stalls of a sender twice cost confirmed messages. GStreamer 1.22's `playbin` played no HLS. A far zone had a gap of 5.5 s after two faults.

@@ -16,7 +16,7 @@ const (
 	SharedLife = Life * 5 / 6
 )
 
-// Hints has the latest message of each stream that a door has confirmed while some origin lacked it.
+// Hints has the latest message of each stream that a door has confirmed while some origin lacked it, or only one had it.
 // The door offers it to the origins, since those that have it may die first. The zero Hints is empty.
 type Hints struct {
 	mu     sync.Mutex

@@ -49,7 +49,9 @@ export class Picture {
   /** The last frame of a newer line that has yet to be shown, or never will be. No later offer asks for it again. @type {number | undefined} */
   #unshown;
   voice = new Voice();
-  /** The value of `cursor` when the line began to feed the video. @type {number | undefined} */
+  /** The last frame whose timed data has been shown. @type {number | undefined} */
+  #dataCursor;
+  /** The later of that and `cursor` when the line began to feed the video. @type {number | undefined} */
   #cursorAtAttach;
   /** The drain's cursor on the line that brought that frame. @type {number | undefined} */
   #handover;
@@ -134,7 +136,6 @@ export class Picture {
     const shown = { cursor: this.cursor, publication: this.#publication, movedAt: this.#movedAt, handover: this.#handover, running };
     const step = newest.outdated ? 'hold' : changeover(shown, newest);
     newest.outdated ||= step === 'ask';
-    if (step === 'show' && this.line) this.#showTimedData(this.line, newest.after); // no line will show the frames still in its buffer
     if (step !== 'keep') this.hold();
     if (step === 'show') this.#show(newest);
   }
@@ -143,6 +144,7 @@ export class Picture {
   hold() {
     if (!this.line) return;
     this.#advance();
+    if (this.line.cursor !== undefined) this.#showTimedData(this.line, this.resumePoint); // no line will show the frames still in its buffer
     this.cover();
     if (this.#frameCallback !== undefined) this.video.cancelVideoFrameCallback(this.#frameCallback); // it would keep the line's peer alive
     this.video.srcObject = null;
@@ -254,6 +256,7 @@ export class Picture {
     for (const frame of line.takeSEI(upTo)) {
       if (this.#cursorAtAttach !== undefined && isBefore(frame.timestamp - 1, this.#cursorAtAttach)) continue;
       this.#cursorAtAttach = undefined;
+      this.#dataCursor = frame.timestamp;
       this.timedData.show(frame);
     }
   }
@@ -261,7 +264,7 @@ export class Picture {
   /** @param {Line} line */
   #show(line) {
     this.line = line;
-    this.#cursorAtAttach = this.cursor;
+    this.#cursorAtAttach = later(this.#dataCursor, this.cursor);
     this.#unshown = undefined;
     if (!this.#blank) this.#attachedAt = performance.now();
     this.#notLive = line.notLive;
