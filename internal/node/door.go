@@ -22,9 +22,9 @@ const loadsCall rpc.Method[string, []agedLoad] = "loads"
 const (
 	// askLoadsEvery is how often the tree brings new loads.
 	askLoadsEvery = 100 * time.Millisecond
-	// askLoadsWithin allows for a call to another continent.
-	askLoadsWithin = 500 * time.Millisecond
-	// remoteLoadLife is how long a door uses an answer, which outlasts two calls that fail.
+	// askLoadsWithin is how much longer than a round trip a call may take. To another zone, that is farthestZone until it is known.
+	askLoadsWithin, farthestZone = 500 * time.Millisecond, 600 * time.Millisecond
+	// remoteLoadLife is how long a door uses an answer once the next is due, which outlasts two calls that fail.
 	remoteLoadLife = 1500 * time.Millisecond
 	// An answer has so many of the emptiest edges of the door's zone, and of the other zones.
 	nearLoads, farLoads = 48, 16
@@ -57,13 +57,14 @@ func (n *Node) loads() loadSource {
 
 // remoteLoads is the loadSource of a node that has no place in the tree.
 type remoteLoads struct {
-	edges   atomic.Pointer[[]cascade.EdgeLoad]
-	heardAt atomic.Int64
+	edges     atomic.Pointer[[]cascade.EdgeLoad]
+	heardAt   atomic.Int64
+	goodUntil atomic.Int64
 }
 
 func (r *remoteLoads) FedAt() mono.Time { return mono.Time(r.heardAt.Load()) }
 
-func (r *remoteLoads) Ready() bool { return mono.Now().Sub(r.FedAt()) < remoteLoadLife }
+func (r *remoteLoads) Ready() bool { return mono.Now() < mono.Time(r.goodUntil.Load()) }
 
 func (r *remoteLoads) Edges() []cascade.EdgeLoad {
 	if !r.Ready() {
@@ -79,6 +80,7 @@ func (r *remoteLoads) store(askedAt mono.Time, loads []agedLoad) {
 	}
 	r.edges.Store(&edges)
 	r.heardAt.Store(int64(askedAt))
+	r.goodUntil.Store(int64(askedAt.Add(2*mono.Now().Sub(askedAt) + remoteLoadLife)))
 }
 
 // shareLoads has a node of the tree tell doors of the edges' loads, and any other node ask for them until it closes.
@@ -113,6 +115,7 @@ func (n *Node) loadsFor(_ context.Context, zone string) (loads []agedLoad, err e
 // followLoads asks one node for as long as it answers, and then goes on to the next.
 func (n *Node) followLoads(ctx context.Context) {
 	var sources []fleet.Member
+	var roundTrip time.Duration // of the first, if it has answered
 	for ticks := time.Tick(askLoadsEvery); ; {
 		select {
 		case <-ctx.Done():
@@ -122,15 +125,21 @@ func (n *Node) followLoads(ctx context.Context) {
 		if len(sources) == 0 {
 			sources = n.loadSources()
 		}
-		for len(sources) > 0 && !n.askLoads(ctx, sources[0].Name) {
-			sources = sources[1:]
+		for ; len(sources) > 0; sources, roundTrip = sources[1:], 0 {
+			if roundTrip == 0 && sources[0].Zone != n.plan.Zone {
+				roundTrip = farthestZone
+			}
+			if askedAt := mono.Now(); n.askLoads(ctx, sources[0].Name, roundTrip) {
+				roundTrip = min(mono.Now().Sub(askedAt), farthestZone)
+				break
+			}
 		}
 	}
 }
 
 // askLoads reports whether the node told of any edge. One that is in service but knows of none may be cut off from them.
-func (n *Node) askLoads(ctx context.Context, source string) bool {
-	ctx, cancel := context.WithTimeout(ctx, askLoadsWithin)
+func (n *Node) askLoads(ctx context.Context, source string, roundTrip time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, roundTrip+askLoadsWithin)
 	defer cancel()
 	askedAt := mono.Now()
 	loads, err := loadsCall.Call(ctx, n.calls, source, n.plan.Zone)

@@ -20,6 +20,7 @@ func init() {
 	schedules["zones-one-is-lost"] = schedule{zoneIsLost(150 * time.Millisecond), 10}
 	schedules["zones-nearest-is-lost"] = schedule{zoneIsLost(50 * time.Millisecond), 6} // near enough for backups
 	schedules["zones-one-is-unfed"] = schedule{zoneIsUnfed, 8}
+	schedules["zones-lone-door"] = schedule{doorFarFromTheTree, 6}
 	schedules["zones-upgrade"] = schedule{zonesUpgrade, 4}
 
 	schedules["zones-farthest-is-lost"] = schedule{zoneIsLost(300 * time.Millisecond), 0}
@@ -54,6 +55,19 @@ func (w *world) startFarApart(changes ...func(*layout)) (byZone map[int]audience
 	time.Sleep(between(w, 6*time.Second, 6*time.Second+groupLength))
 	w.expect(w.viewers, 0, "no picture although there is room", func(v *watcher) bool { return !v.watchesAt(now()) })
 	return byZone
+}
+
+// doorFarFromTheTree has a zone of which a front door is the only node.
+func doorFarFromTheTree(w *world) {
+	l, _ := w.smallLayout(seats, 1)
+	l.doors, l.zones = 2, zoning{count: 2, delay: between(w, 260*time.Millisecond, 300*time.Millisecond)}
+	w.start(l)
+	door := w.frontDoors[1]
+	w.awaitReady(door, 20*time.Second)
+	for range 50 {
+		time.Sleep(200 * time.Millisecond)
+		w.awaitReady(door, 50*time.Millisecond)
+	}
 }
 
 // arriveIn brings viewers who live in a zone, and know only its doors.

@@ -118,6 +118,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
 - [A frame came just over 1 s late when a relay's uplink narrowed](narrowed-relay-makes-a-frame-late.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
+- [A front door far from the tree never became ready](far-door-is-unfed.md)
 - [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
 - [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)
 - [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
