@@ -24,6 +24,7 @@ type demand struct {
 	came   mono.Time // when its handshake could begin
 	since  mono.Time // the same, or that of the session which it replaces
 	moved  bool
+	fresh  bool // it migrated while it was still a newcomer, whose higher layers are not promised
 	tariff tariff
 	stays  bool // it is never handed over to even out the load
 
@@ -166,7 +167,7 @@ func (c tariff) payload(payload, packets float64) overload.Rate {
 
 // sample returns the demand as the controller sees it.
 func (d *demand) sample() overload.Viewer {
-	v := overload.Viewer{Since: d.since, Moved: d.moved, Stays: d.stays, Playing: d.connected.Load(), Migrating: d.migrating.Load(), Sending: d.sending.load(), Steps: d.lowered()}
+	v := overload.Viewer{Since: d.since, Moved: d.moved, Fresh: d.fresh, Stays: d.stays, Playing: d.connected.Load(), Migrating: d.migrating.Load(), Sending: d.sending.load(), Steps: d.lowered()}
 	for steps := range v.Demand {
 		v.Demand[steps] = d.mean.taken[steps].load()
 		v.Rise[steps] = d.peak.taken[steps].load().Plus(v.Demand[steps].Times(-1))

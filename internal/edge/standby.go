@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media/repair"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -190,6 +191,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	v.demand.migrating.Store(true)
 	// Evening out ends the sessions of viewers that have moved before. A migration does not show that a client would come back.
 	v.demand.stays = !v.client.overlaps && !s.viewing.Request.Moved
+	v.demand.fresh = !s.viewing.Request.Moved && overload.IsFresh(time.Duration(m.History.Watched)*time.Millisecond+m.StoppedAt.Sub(m.StatedAt))
 	v.demand.open(mono.Now(), true, e.control.decided().Lowered > 0)
 	v.follow()
 	v.demand.state(v.streams, 0)

@@ -89,7 +89,9 @@ func (w *world) reasonsCover(v *watcher, wait span, due time.Duration, counts fu
 		}
 		if next, _ := slices.BinarySearch(v.offers, s.at); next < len(v.offers) {
 			due = max(due, v.offers[next]+startWithin)
-		} else if !slices.ContainsFunc(v.sessions, func(seat session) bool { return seat.granted >= s.at }) {
+		} else if i := slices.IndexFunc(v.sessions, func(seat session) bool { return seat.granted >= s.at }); i >= 0 {
+			due = max(due, v.sessions[i].granted+startWithin) // an earlier offer was granted before the next was due
+		} else {
 			return true // it has not asked again, and no other offer was under way
 		}
 	}

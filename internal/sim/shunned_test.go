@@ -3,8 +3,7 @@ package sim
 import "time"
 
 func init() {
-	schedules["only-room-was-out-of-reach"] = schedule{onlyRoomWasOutOfReach, 0}
-	knownIssues["a-mended-edge-is-still-shunned"] = knownIssue{"only-room-was-out-of-reach", refusedMove + ` as "unavailable"`, 1, 60}
+	schedules["only-room-was-out-of-reach"] = schedule{onlyRoomWasOutOfReach, 20}
 }
 
 // onlyRoomWasOutOfReach cuts an edge from its viewers for a few seconds. The other edge has seats for only some of them.

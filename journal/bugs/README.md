@@ -23,7 +23,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
-- [Doors shun an edge for seconds after viewers can reach it again](mended-edge-is-still-shunned.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
@@ -115,6 +114,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Both of a gateway's sessions end up at one origin](a-gateways-sessions-share-an-origin.md)
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
+- [Doors shun an edge for seconds after viewers can reach it again](mended-edge-is-still-shunned.md)
 - [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
 - [A frame came just over 1 s late when a relay's uplink narrowed](narrowed-relay-makes-a-frame-late.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)

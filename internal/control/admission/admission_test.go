@@ -238,3 +238,13 @@ func TestTheWindowShrinksInARushAndOpensAgain(t *testing.T) {
 		}
 	})
 }
+
+func TestARefusedMoverDoesNotWaitBehindACrowdOfNewcomers(t *testing.T) {
+	q, full := &Queue{cores: 1}, signal.RefuseFull(signal.Estimate, "")
+	for range 10_000 {
+		_ = q.Defer(full, false)
+	}
+	if wait := signal.AsRefusal(q.Defer(full, true)).Wait; wait != time.Second {
+		t.Errorf("it is told to wait for %v", wait)
+	}
+}

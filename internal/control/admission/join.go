@@ -98,7 +98,7 @@ func (q *Queue) MoverGap() time.Duration {
 }
 
 // Defer gives a refusal for want of room a wait that grows with the crowd being refused. It returns any other error as it is.
-// A viewer who is failing over does not wait behind that crowd for room that is only reserved.
+// A viewer who is failing over waits only behind others who are, and not for room that is only reserved.
 func (q *Queue) Defer(err error, moved bool) error {
 	refusal := *signal.AsRefusal(err)
 	if refusal.Reason != signal.Full {
@@ -109,7 +109,12 @@ func (q *Queue) Defer(err error, moved bool) error {
 	now := mono.Now()
 	q.refused.count(now)
 	taken := q.Credits.bound(max(q.offered.perSecond(now)-q.refused.perSecond(now), float64(retriesWanted*q.cores)))
-	refusal.Wait = min(time.Duration(1+math.Round(q.refused.perSecond(now)/taken))*time.Second, signal.LongestRetry)
+	crowd := &q.refused
+	if moved {
+		crowd = &q.refusedMovers
+		crowd.count(now)
+	}
+	refusal.Wait = min(time.Duration(1+math.Round(crowd.perSecond(now)/taken))*time.Second, signal.LongestRetry)
 	if moved && refusal.Reserved {
 		refusal.Wait = time.Second
 	}

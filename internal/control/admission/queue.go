@@ -52,7 +52,7 @@ type Queue struct {
 	paidAt      mono.Time     // when the turns that were taken from late media will have been paid for
 	resting     bool          // a timer will dispatch again
 
-	offered, admitted, refused recentSum
+	offered, admitted, refused, refusedMovers recentSum
 }
 
 // turn is a step that waits for the processor.

@@ -173,6 +173,7 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 		}
 	}
 	whole := d.fleeing(caller.left().Edges(), fleet.Edge, offer(d.allowed(d.known(caller.prefer, fleet.Edge)), request))
+	whole.MayRetry = caller.left().MayRetry()
 	edge, reply, err = d.edges.Place(ctx, whole)
 	if partial.Load() == nil || err == nil && !slices.Contains(whole.Doubts, edge) {
 		return edge, reply, err

@@ -86,6 +86,8 @@ type Offer struct {
 	Doubts []string // nodes that the client could not reach a moment before that
 	Abroad bool     // nodes in other zones come before those in the door's own
 	Moved  bool     // the client may use the seats that are kept for moved viewers
+	// MayRetry says that the client's last try was some seconds ago, so those nodes may be reached again.
+	MayRetry bool
 	// Homes are the edges that have the audience which the viewer belongs to, and their substitutes. They have ranks, and no hints.
 	Homes []Candidate
 	// Replaces says that the client has a seat on the preferred node, and AsksAgain that it can do without a reservation.

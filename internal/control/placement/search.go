@@ -62,7 +62,11 @@ type outcome struct {
 
 // shun leaves out the nodes that neither this client nor others can reach. A seat there would bring no picture and no reason.
 // A mover may go back once, since its edge may only have stood still. Any other client has just failed to connect there.
+// Only a viewer can show that such a node is reached again, so each may try anew after a while.
 func (s *search) shun() {
+	if s.offer.MayRetry {
+		return
+	}
 	failed := s.offer.Doubts
 	if !s.offer.Moved && s.offer.Avoid != "" {
 		failed = append(slices.Clip(failed), s.offer.Avoid)

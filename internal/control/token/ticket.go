@@ -18,6 +18,8 @@ const (
 	ticketLife = 24 * time.Hour
 	// briefStay is how soon a viewer must leave an edge for the next ticket to remember that.
 	briefStay = 10 * time.Second
+	// retryAfter outlasts a failed connection and the next offer, so a viewer hears a reason between two tries of an edge that it cannot reach.
+	retryAfter = 4 * time.Second
 	// moveGrace is how long after its token expires a viewer can still move. It
 	// is counted from the token, so a chain of tickets cannot stretch it.
 	moveGrace = 6 * time.Hour
@@ -33,7 +35,8 @@ type Ticket struct {
 	Played    Stay          `json:"played,omitzero"`  // the session that makes a mover of the viewer, if it says that it has played
 	Client    string        `json:"client,omitempty"` // that client's DTLS certificate, as ClientID gives it
 
-	brief bool // it was read within briefStay of its issue
+	justTried bool // it was read within retryAfter of its issue
+	brief     bool // it was read within briefStay of its issue
 }
 
 // clientIDSize, in bytes, is too long for anyone to find a second certificate with the same id.
@@ -61,6 +64,9 @@ func (t Ticket) MigratedTo(edge string) Ticket {
 	}
 	return t
 }
+
+// MayRetry reports whether the viewer may again try the edges that it has failed to reach.
+func (t Ticket) MayRetry() bool { return !t.justTried }
 
 // Edges returns all that the ticket names, the newest last.
 func (t Ticket) Edges() []string {
@@ -112,6 +118,7 @@ func (v Verifier) ReadTicket(text, broadcast string, now time.Time) Ticket {
 		claims.Holder = signal.Holder{}
 	}
 	claims.brief = claims.ExpiresAt.Sub(now) > ticketLife-briefStay
+	claims.justTried = claims.ExpiresAt.Sub(now) > ticketLife-retryAfter
 	if !claims.brief {
 		claims.Before = ""
 	}

@@ -72,6 +72,7 @@ func (l load) fits(more, mark load) bool {
 type Viewer struct {
 	Since     mono.Time
 	Moved     bool             // it came from another edge
+	Fresh     bool             // it was still a newcomer there
 	Playing   bool             // it has connected
 	Migrating bool             // it was taken over from another edge, and has yet to acknowledge media
 	Stays     bool             // it may never ask again if it is sent away
@@ -191,7 +192,12 @@ func (v *Viewer) Movable(now mono.Time) bool {
 
 func (v *Viewer) peak(steps int) Rate { return v.Demand[steps].Plus(v.Rise[steps]) }
 
-func (v *Viewer) settled(now mono.Time) bool { return v.Moved || now.Sub(v.Since) >= settledAfter }
+func (v *Viewer) settled(now mono.Time) bool {
+	return v.Moved && !v.Fresh || now.Sub(v.Since) >= settledAfter
+}
+
+// IsFresh reports whether a viewer who has watched for so long is still a newcomer.
+func IsFresh(watched time.Duration) bool { return watched < settledAfter }
 
 // allocate gives everyone the lowest layers, and what is left to the oldest first.
 //

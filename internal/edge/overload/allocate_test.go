@@ -39,3 +39,11 @@ func TestTheTrafficOfMovesTakesNoRoomThatWasKeptForThem(t *testing.T) {
 		}
 	}
 }
+
+func TestANewcomerThatMigratesIsPromisedOnlyItsLowestLayers(t *testing.T) {
+	p := new(Controller).pathPrices(Rate{1e8, 1e5})
+	viewers := []Viewer{{Moved: true, Fresh: true, Demand: layers}}
+	if young, old := p.total(0, 0, viewers), p.total(mono.Time(settledAfter), 0, viewers); young.promised[bits] != young.lowest[bits] || old.promised[bits] != old.wanted[bits] {
+		t.Errorf("it is promised %v, and later %v", young.promised, old.promised)
+	}
+}
