@@ -79,6 +79,8 @@ type Config struct {
 	Via map[string]netip.AddrPort
 	// Sink is required on an edge. It runs on the node's goroutine, and must not wait for Stats or Close.
 	Sink Sink
+	// Missed, if it is set, is told of the losses that no frame shows. It runs as the Sink does.
+	Missed feed.Missed
 	// Load is required on an edge, and polled for every heartbeat.
 	Load func() signal.Load
 	// Watched lists the streams that an edge's viewers need, and the sizes of its audiences. It is polled twice a second. Without it, a subscription never ends.

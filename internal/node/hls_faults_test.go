@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -68,4 +69,79 @@ func TestAPlaylistKeepsItsAddressesThroughARotationOfTheSecret(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARecorderCountsWhatItMissesAtTheEndOrStartOfAPublication(t *testing.T) {
+	t.Parallel()
+	for _, event := range []string{"changes", "ends", "begins"} {
+		for _, cut := range []time.Duration{0, 7 * time.Second, 14 * time.Second} {
+			t.Run(fmt.Sprint(event, " in a cut of ", cut), func(t *testing.T) {
+				virtual.Test(t, func(t *testing.T) {
+					c := newCluster(t)
+					origin := c.add("origin", "origin")
+					c.add("edge", "edge") // no sender goes on air at an origin that nobody hears
+					path := newTap(origin.self.Link)
+					n := c.add("packager", "packager", func(config *Config) {
+						config.Via, config.Record = map[string]string{"origin": path.address}, t.TempDir()
+					})
+					var sender *senders.Sender
+					if event != "begins" {
+						sender = c.send(origin, senders.Config{})
+					}
+					time.Sleep(5 * time.Second)
+					path.cut = cut > 0
+					if time.Sleep(cut / 2); event != "ends" {
+						c.send(origin, senders.Config{Keyframes: senders.Keyframes{Every: time.Second}})
+					}
+					if sender != nil {
+						sender.Close()
+					}
+					time.Sleep(cut / 2)
+					path.cut = false
+					time.Sleep(15 * time.Second)
+					if stats := n.packager.Stats().Recording; (stats.LostFrames > 0) != (cut > 0) {
+						t.Errorf("the recorder says %+v", stats)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestATakeoverIsNoLossOfTheRecorders(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		door, primary := c.add("standby", "origin"), c.add("primary", "origin")
+		n := c.add("packager", "packager", func(config *Config) { config.Record = t.TempDir() })
+		c.send(door, senders.Config{Origin: "primary", Priority: new(2), Standbys: []senders.Standby{{Origin: "standby", Priority: 1}}})
+		time.Sleep(10 * time.Second)
+		primary.Close()
+		time.Sleep(20 * time.Second)
+		if stats := n.packager.Stats(); stats.Recording.LostFrames > 0 || stats.Streams != 1 {
+			t.Errorf("with %d streams, the recorder says %+v", stats.Streams, stats.Recording)
+		}
+	})
+}
+
+func TestAPackagerThatRestartsDuringABreakDoesNotEndTheReplay(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, dir := newCluster(t), t.TempDir()
+		records := func(config *Config) { config.Record = dir }
+		origin, n := c.add("origin", "origin"), c.add("first", "packager", records)
+		sender := c.send(origin, senders.Config{})
+		time.Sleep(10 * time.Second)
+		sender.Close()
+		leftAt := time.Now()
+		n.Close()
+		c.nodes = c.nodes[:1]
+		n = c.add("second", "packager", records)
+		for time.Since(leftAt) < time.Minute && !strings.Contains(c.getHLS(n, "recorded-video0.m3u8?token="+c.token(token.Watch, "cup")).body, hls.EndTag) {
+			time.Sleep(time.Second / 2)
+		}
+		if took := time.Since(leftAt); took < 20*time.Second || took > 40*time.Second {
+			t.Errorf("the replay was open for %v after its sender had left", took)
+		}
+	})
 }

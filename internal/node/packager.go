@@ -72,6 +72,7 @@ func (n *Node) feedPackager(leaf *cascade.Config) {
 		}
 		return append(streams, n.packager.Watched()...), audiences
 	}
+	leaf.Missed = n.packager.Missed
 	if leaf.Packager = n.plan.Record != "" && len(n.plan.RecordOnly) == 0; leaf.Sink != nil {
 		leaf.Sink = sinks{leaf.Sink, n.packager}
 		return

@@ -7,16 +7,22 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
 )
 
-// maxUnfedStart is how long after its last frame a packager that has never reached an origin takes a recording for one that may go on.
+// maxUnfedStart is how long after its last frame a packager that has been in doubt since its start takes a recording for one that may go on.
 const maxUnfedStart = time.Hour
 
 // endings tells a stream that has ended from one that no longer reaches the packager. Players stop for good at an end tag.
 type endings struct {
-	mu      sync.Mutex
-	fed     bool                         // the packager has reached an origin since it started
-	doubted map[media.StreamID]mono.Time // those that ended while the tree was in doubt, and when it last was
+	mu        sync.Mutex
+	doubted   map[media.StreamID]mono.Time // those that ended while the tree was in doubt, and when it last was
+	newAt     mono.Time                    // likewise for all that the packager has not had since its start; zero once that doubt is dropped
+	seenToEnd map[media.StreamID]bool      // the exceptions to newAt
+}
+
+func newEndings() *endings {
+	return &endings{newAt: mono.Now(), seenToEnd: map[media.StreamID]bool{}, doubted: map[media.StreamID]mono.Time{}}
 }
 
 func inDoubt(tree Tree, id media.StreamID) bool { return !tree.Ready() || tree.Doubt(id) != nil }
@@ -25,27 +31,36 @@ func inDoubt(tree Tree, id media.StreamID) bool { return !tree.Ready() || tree.D
 func (e *endings) note(tree Tree, id media.StreamID) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
+	if e.newAt != 0 {
+		e.seenToEnd[id] = true
+	}
 	if delete(e.doubted, id); inDoubt(tree, id) {
 		e.doubted[id] = mono.Now()
 	}
 }
 
-// review drops a doubt once the tree has had none for as long as a stream may take to arrive.
+// review drops a doubt once the tree has had none for as long as a sender may take to come back.
 func (e *endings) review(tree Tree) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.fed = e.fed || tree.Ready()
+	if e.newAt != 0 && inDoubt(tree, media.StreamID{}) {
+		e.newAt = mono.Now()
+	} else if isSettled(e.newAt) {
+		e.newAt, e.seenToEnd = 0, nil
+	}
 	for id := range e.doubted {
 		if inDoubt(tree, id) {
 			e.doubted[id] = mono.Now()
 		}
 	}
-	maps.DeleteFunc(e.doubted, func(_ media.StreamID, at mono.Time) bool { return mono.Now().Sub(at) > maxWait })
+	maps.DeleteFunc(e.doubted, func(_ media.StreamID, at mono.Time) bool { return isSettled(at) })
 }
+
+func isSettled(doubtedAt mono.Time) bool { return mono.Now().Sub(doubtedAt) > hls.EndAfter }
 
 // mayGoOn reports whether a stream may be live although the packager has had nothing of it since a time.
 func (e *endings) mayGoOn(id media.StreamID, since time.Time) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return e.doubted[id] != 0 || !e.fed && time.Since(since) < maxUnfedStart
+	return e.doubted[id] != 0 || e.newAt != 0 && !e.seenToEnd[id] && time.Since(since) < maxUnfedStart
 }

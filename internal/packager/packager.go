@@ -61,8 +61,10 @@ type Packager struct {
 	recorder *recording.Recorder // nil without a directory
 	archive  *archive
 	demand   demand
-	endings  endings
+	endings  *endings
 	keys     keys
+
+	startedAt mono.Time
 
 	inbox    mailbox.Box[func()]
 	room     inboxLimit
@@ -81,9 +83,9 @@ type Packager struct {
 // New returns a packager that queues frames until Start is called.
 func New(config Config) (p *Packager, err error) {
 	p = &Packager{
-		config: config, wake: make(chan struct{}, 1), stop: func() {},
+		config: config, startedAt: mono.Now(), wake: make(chan struct{}, 1), stop: func() {},
 		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{}, peers: map[string]*peer{},
-		endings: endings{doubted: map[media.StreamID]mono.Time{}}, keys: keys{ring: config.Ring, public: config.Public},
+		endings: newEndings(), keys: keys{ring: config.Ring, public: config.Public},
 	}
 	if config.Record != "" {
 		if p.recorder, err = recording.Open(config.Record, config.Log); err != nil {
@@ -165,6 +167,13 @@ func (p *Packager) Frame(_ mono.Time, id media.StreamID, frame *media.Frame) {
 func (p *Packager) lose(id media.StreamID, why error) {
 	if p.records(id) {
 		p.recorder.LoseFrame(id, why)
+	}
+}
+
+// Missed counts a run of frames that the tree has not delivered, unless it began before the packager did.
+func (p *Packager) Missed(id media.StreamID, since mono.Time) {
+	if since >= p.startedAt {
+		p.lose(id, hls.ErrMissed)
 	}
 }
 

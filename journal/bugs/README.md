@@ -181,6 +181,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One cut link darkened the viewers of a stream that still reached every edge](cut-darkens-other-streams.md)
 - [A cut edge connects a viewer without backups](cut-edge-connects-without-backups.md)
 - [A frame that its sender cut short went out as whole](cut-frame.md)
+- [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
+- [A restarted packager ends the replay of an event that goes on](restarted-packager-ends-a-replay.md)
 - [A packager without a feed ends a live event's replay](cut-off-packager-ends-a-replay.md)
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)

@@ -142,6 +142,7 @@ type Set struct {
 	Directory directory.Directory
 	// Patient is set on a node that has no viewers to keep near live. It skips nothing that its parent still has.
 	Patient bool
+	Missed  Missed // it may be nil
 
 	log     *slog.Logger
 	sink    Sink    // nil except on an edge
@@ -282,6 +283,7 @@ func (s *Set) Retire(now mono.Time) {
 		f.log.trim(now)
 		s.list(now, f)
 		if now.Sub(f.vouchedAt) > OrphanTimeout || !f.Live() && now.Sub(f.endedAt) > endedLinger {
+			s.noteMissedEnd(f)
 			s.Finish(now, f)
 			s.forget(f)
 		}

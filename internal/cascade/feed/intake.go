@@ -97,6 +97,7 @@ func (s *Set) adopt(now, sentAt mono.Time, r *catalog.Record, span catalog.Span,
 	first := offer.Seed
 	if takesChunks {
 		first = s.resumes.take(offer)
+		s.noteMissedAtChange(now, r, span, first)
 	}
 	f := s.carry(now, r, span, first)
 	f.Source, f.follows, f.lead = splice.SourceOf(sentAt, offer.Source), offer.Follows, offer.Lead

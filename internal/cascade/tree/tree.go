@@ -38,9 +38,10 @@ type Config struct {
 	MaxStreams      int
 	MaxRecords      int
 
-	Sink     feed.Sink // an edge's
-	Packager bool      // the leaf feeds a packager that records every stream
-	Seatless bool      // the leaf seats no viewers, and so reports no load
+	Sink     feed.Sink   // an edge's
+	Missed   feed.Missed // an edge's, or nil
+	Packager bool        // the leaf feeds a packager that records every stream
+	Seatless bool        // the leaf seats no viewers, and so reports no load
 }
 
 // Node is what every tier does. Only one goroutine may use a node at a time.
@@ -119,7 +120,7 @@ type core struct {
 
 func newCore(config Config, sink feed.Sink) core {
 	feeds := feed.NewSet(sink, config.Log)
-	feeds.Catalog.Limit, feeds.Patient = config.MaxRecords, config.Seatless
+	feeds.Catalog.Limit, feeds.Patient, feeds.Missed = config.MaxRecords, config.Seatless, config.Missed
 	feeds.SetDemand(0, config.AlwaysSelective, wire.AllChunks)
 	return core{
 		selectivity: selectivity{always: config.AlwaysSelective}, audiences: newAudiences(),

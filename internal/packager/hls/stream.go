@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// A stream's playlists end endAfter its sender has left. Players stop for good at that, so a sender gets time to come back.
-	endAfter = 20 * time.Second
+	// EndAfter is how long after its sender has left a stream's playlists end. Players stop for good at that, so a sender gets time to come back.
+	EndAfter = 20 * time.Second
 	// forgetAfter leaves players time to fetch the last segments.
 	forgetAfter = time.Minute
 	// keyframeDue is the age at which a layer needs a new keyframe. An encoder that makes one every 2 s is never asked.
@@ -151,7 +151,7 @@ func (s *Stream) finishTracks() {
 func (s *Stream) Live() bool { return s.endedAt == 0 }
 
 // Over reports whether the stream's playlists have ended.
-func (s *Stream) Over(now mono.Time) bool { return !s.Live() && now.Sub(s.endedAt) >= endAfter }
+func (s *Stream) Over(now mono.Time) bool { return !s.Live() && now.Sub(s.endedAt) >= EndAfter }
 
 // Expired reports whether no player needs the stream any more.
 func (s *Stream) Expired(now mono.Time) bool { return !s.Live() && now.Sub(s.endedAt) >= forgetAfter }

@@ -79,7 +79,7 @@ func TestAPlaylistEndsOnlyOnceNoSenderHasComeBack(t *testing.T) {
 	p := newPackager("")
 	p.addAll(sent(1, 2*time.Second, 0, 7))
 	p.End(mono.Start)
-	soon, late := mono.Start.Add(endAfter/2), mono.Start.Add(endAfter)
+	soon, late := mono.Start.Add(EndAfter/2), mono.Start.Add(EndAfter)
 	number, part := p.playlist(soon, 0).Next()
 	if p.playlist(soon, 0).Ended || p.Progress(soon, 0, p.Lineage(0), Target{number, part}) != Waiting || p.Progress(soon, 0, p.Lineage(0), Target{number + 3, 0}) != TooFar {
 		t.Error("the playlist does not wait for the next sender")

@@ -8,10 +8,10 @@ import (
 	"spillway.example/spillway/internal/packager/cmaf"
 )
 
-var (
-	errMissed     = errors.New("some did not reach the packager")
-	errNoKeyframe = errors.New("they depend on a frame that was lost or could not be read")
-)
+// ErrMissed is the reason for a run of lost frames.
+var ErrMissed = errors.New("some did not reach the packager")
+
+var errNoKeyframe = errors.New("they depend on a frame that was lost or could not be read")
 
 // track is one rendition of a stream.
 type track struct {
@@ -45,7 +45,7 @@ func (t *track) add(publication media.Publication, source string, sample cmaf.Sa
 	case sample.Key():
 		// Skipped frames have been counted, and AAC also begins again after a mere pause of the sender.
 		if t.publication == publication.Name && t.skippedTo == 0 && t.rendition != AAC {
-			t.lost(errMissed)
+			t.lost(ErrMissed)
 		}
 		t.begin(publication, source, sample, afterLoss || t.skippedTo != 0)
 		t.publication, t.skippedTo = publication.Name, 0

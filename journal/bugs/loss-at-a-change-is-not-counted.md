@@ -1,0 +1,26 @@
+# A recording loses frames uncounted if the sender changes or ends meanwhile
+
+Ids: soak-5 of 872eb005
+State: fixed
+Found by: a model tester, on the operator's tools
+
+## How it showed
+
+A packager was cut off or paused for 12 s, and the encoder reconnected or left in that time. The recording lacked about 300 frames, with no count, warning or alert.
+
+## The cause
+
+A loss was noticed only from a later frame of the same publication.
+
+## The fix
+
+The tree tells the packager when it gives up a publication whose end it has not had, and when it joins one late and not at its first chunk.
+A takeover by another origin that the packager sees within 1.5 s does not count, since no viewer got more. A cut that heals within that time of such a takeover looks the same. Nor can a packager know of a stream that began and ended while it was cut off.
+
+## The cost
+
+The death of an origin whose stream nobody continues within 10 s now counts too. The packager cannot tell it from a cut.
+
+## The test
+
+`TestARecorderCountsWhatItMissesAtTheEndOrStartOfAPublication` and `TestATakeoverIsNoLossOfTheRecorders` in `internal/node`.
