@@ -172,7 +172,7 @@ func (e *Edge) carryOut(d overload.Decision) {
 func (c *controlLoop) collect(now mono.Time, shard *shardState, conn *transport.Conn) {
 	traffic := conn.Traffic()
 	heard := float64(traffic.Received)
-	if finished := shard.feedback.Advance(now, amount(traffic).Plus(overload.Rate{Packets: -heard}), heard); finished != nil {
+	if finished := shard.feedback.Advance(now, amount(traffic).Plus(overload.Rate{Packets: -heard}), heard, float64(8*traffic.Surcharge)); finished != nil {
 		c.feedback.Put(finished)
 	}
 }

@@ -22,9 +22,10 @@ func slotsIn(d time.Duration) int64 { return int64(d / slotSpan) }
 
 // Feedback is what one shard sent in one slot, and the reports that it read then.
 type Feedback struct {
-	slot    int64
-	traffic tally // the shard's running total when the slot began; once it is over, the slot's own
-	reports []report
+	slot      int64
+	traffic   tally // the shard's running total when the slot began; once it is over, the slot's own
+	reports   []report
+	surcharge float64 // in the traffic's bits
 }
 
 // report is a receiver's word on one train.
@@ -43,14 +44,14 @@ type Receiver struct {
 	weight         float32
 }
 
-// Advance takes the shard's running totals of what it has sent, and of the packets that it has heard.
+// Advance takes the shard's running totals of what it has sent, of the packets that it has heard, and of the bits that small packets were charged on top.
 // If a slot is over, it returns the feedback on that and begins the next.
-func (f *Feedback) Advance(now mono.Time, sent Rate, heard float64) (finished *Feedback) {
+func (f *Feedback) Advance(now mono.Time, sent Rate, heard, surcharge float64) (finished *Feedback) {
 	if slotAt(now) <= f.slot {
 		return nil
 	}
-	finished = &Feedback{f.slot, tally{sent: sent.minus(f.traffic.sent), heard: heard - f.traffic.heard, trains: f.traffic.trains}, f.reports}
-	*f = Feedback{slotAt(now), tally{sent: sent, heard: heard}, make([]report, 0, len(f.reports))}
+	finished = &Feedback{f.slot, tally{sent: sent.minus(f.traffic.sent), heard: heard - f.traffic.heard, trains: f.traffic.trains}, f.reports, surcharge - f.surcharge}
+	*f = Feedback{slotAt(now), tally{sent: sent, heard: heard}, make([]report, 0, len(f.reports)), surcharge}
 	return finished
 }
 

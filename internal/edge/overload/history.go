@@ -50,6 +50,8 @@ type history struct {
 	delay   time.Duration // of feedback
 	// A receiver measures a wait against its least delay, so one that came after calmAt may take a standing queue for none.
 	calmAt mono.Time
+
+	surcharges surcharges
 }
 
 func (h *history) slot(n int64) *slot { return &h.slots[n%int64(len(h.slots))] }
@@ -63,6 +65,7 @@ func (h *history) record(now mono.Time, feedback []*Feedback) {
 	h.present = slotAt(now)
 	for _, f := range feedback {
 		if f.slot >= oldest {
+			f.traffic.sent.Bits = h.surcharges.credit(f.slot, f.traffic.sent.Bits, f.surcharge)
 			h.slot(f.slot).add(f.traffic)
 		}
 		for _, r := range f.reports {

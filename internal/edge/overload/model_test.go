@@ -127,7 +127,7 @@ func (m *model) run(d time.Duration) (dropped, busy float64) {
 
 func (m *model) send() {
 	span, slot := slotSpan.Seconds(), slotAt(m.now)
-	if finished := m.feedback.Advance(m.now, m.traffic, 0); finished != nil {
+	if finished := m.feedback.Advance(m.now, m.traffic, 0, 0); finished != nil {
 		m.sample.Feedback = append(m.sample.Feedback, finished)
 	}
 	for _, r := range m.reports[slot] {

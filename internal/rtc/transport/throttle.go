@@ -32,10 +32,11 @@ const (
 
 // Traffic counts what a shard has put on the machine's path, and taken from it.
 type Traffic struct {
-	Bytes    int64 // sent, as they are charged
-	Packets  int64 // sent and received, since many paths limit their sum
-	Received int64
-	Media    int64 // those received that are RTP, and so come from senders
+	Bytes     int64 // sent, as they are charged
+	Surcharge int64 // the part of those that LeastCharge has added
+	Packets   int64 // sent and received, since many paths limit their sum
+	Received  int64
+	Media     int64 // those received that are RTP, and so come from senders
 }
 
 // bucket holds all shards together to a rate. They share no plan: whichever has ticks due takes what there is.
@@ -110,7 +111,10 @@ func Segments(bytes int) int {
 
 // countSent counts some datagrams of about one size, which have so many bytes together.
 func (t *throttle) countSent(count, size int) {
-	t.count(count, max(size+count*WireOverhead, count*t.leastCharge()))
+	size += count * WireOverhead
+	surcharge := max(count*t.leastCharge()-size, 0)
+	t.Surcharge += int64(surcharge)
+	t.count(count, size+surcharge)
 }
 
 func (t *throttle) leastCharge() int {
