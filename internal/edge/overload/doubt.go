@@ -18,9 +18,10 @@ type doubt struct {
 func (d *doubt) filled(delivered Rate) { d.brim, d.passed = delivered, Rate{} }
 
 // disproves takes the capacity when the path was last full and now, and the slots between.
-// Either bits or packets may be short, so both must have been exceeded. It takes less if the path is known to have been far wider.
+// Either bits or packets may be short, so both must have been exceeded. It takes less if the path is known to have been far wider,
+// but still more bits, since lower layers bring more packets by themselves.
 func (d *doubt) disproves(ceiling, capacity Rate, since int64) bool {
 	widened := !ceiling.Times(narrowedBy).exceeds(d.former) && since >= slotsIn(group) &&
-		capacity.exceeds(ceiling.Times(near)) && !d.brim.Times(outrunBy).exceeds(d.passed)
+		capacity.Bits > near*ceiling.Bits && !d.brim.Times(outrunBy).exceeds(d.passed)
 	return widened || !ceiling.Times(disproofRatio).exceeds(capacity)
 }

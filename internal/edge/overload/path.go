@@ -39,9 +39,10 @@ type path struct {
 	history
 	judged int64 // the first slot that has yet to be
 
-	best   [4]Rate // delivered, in this group and those before
-	state  pathState
-	stated Rate // zero unless the operator has stated the path, and no front door shares it
+	best    [4]Rate // delivered, in this group and those before
+	state   pathState
+	stated  Rate // zero unless the operator has stated the path, and no front door shares it
+	earlier Rate // what the earlier viewers take on their lowest layers
 
 	// The latest slots that had enough feedback, found the path full, met a wait that the traffic does not explain,
 	// lost packets behind a queue, and saw a cut.
@@ -262,15 +263,7 @@ func (p *path) judge(from, to int64) {
 		p.cut(c.Times(drainGain))
 	case p.vote.standing && (r.queued > r.timed*2/3 || r.timed > 0 && p.queue.from > 0 && lately.loss() > heavyLoss):
 		if rate, full := p.queue.follow(&p.history, cmp.Or(r.first, r.last), r.last, atPace); full && heeded {
-			// Requests explain a shortfall too.
-			p.shaper.overflowed(p.present, rate.Times(cruiseGain), c.minus(Rate{Packets: p.requests.held.Packets}))
-			if rate = rate.Times(cruiseGain); atPace && p.present-p.cutAt > 2*slotsIn(group) { // other traffic may have caused it, and be gone by now
-				rate = rate.Times(max(1/near/rate.share(c), 1))
-			}
-			if p.limited() {
-				rate = rate.Plus(c.Times(p.requests.burst().share(c)))
-			}
-			p.cut(rate)
+			p.overflowed(rate.Times(cruiseGain), atPace)
 		}
 	case r.timed > 0 || p.queue.from == 0:
 		// If all viewers are new, the first of them will do: they came before the others made a queue.
@@ -294,25 +287,4 @@ func (p *path) endGroup(at int64) {
 			p.best[1] = was.Times(p.capacity().share(was))
 		}
 	}
-}
-
-// cut takes a rate for all that the path has. Of bits and packets, the one that came nearer its limit is likely the short one,
-// and the other falls little further: viewers who ask for repairs crowd out the bits of a path that is short of packets.
-func (p *path) cut(to Rate) {
-	if to.Bits == 0 || !p.mayOverrule() {
-		return
-	}
-	if c := p.capacity(); p.limited() {
-		alike := c.Times(min(to.share(c), 1))
-		to = Rate{alike.Bits * math.Pow(to.Bits/alike.Bits, 0.25), alike.Packets * math.Pow(to.Packets/alike.Packets, 0.25)}.atMost(c)
-	}
-	if to = p.shaper.bound(p.present, to); p.present-p.waryFrom >= slotsIn(group) {
-		p.waryFrom = p.present
-	}
-	p.findLimit()
-	p.best, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, p.present, p.present
-	p.doubt.filled(to)
-	p.shaper.left = to
-	p.judged = p.present / round * round // what was sent before says nothing of the new limit
-	p.queue, p.pacer = standingQueue{from: p.judged + round}, pacer{ceiling: to, queued: p.queue.longest, resting: 2 * cruiseFor, unsure: true}
 }

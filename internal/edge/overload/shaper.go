@@ -1,6 +1,9 @@
 package overload
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A shaped rate is kept for firstHold. That doubles each time the path overflows at it again, up to longestHold.
 const firstHold, longestHold = 40 * time.Second, 5 * time.Minute
@@ -10,14 +13,17 @@ const firstHold, longestHold = 40 * time.Second, 5 * time.Minute
 // No probe tells that from a path that has widened, since the media that a probe holds back refills the bucket.
 // Only seats do, and those cannot be taken back. So once such a path has overflowed, its bursts count no more.
 type shaper struct {
-	carried [2]float64 // bit/s, in the last group and the one before
+	carried [5]float64 // bit/s, in the last group and those before
 	rate    Rate       // of the last overflow
 	left    Rate       // the capacity after the last cut
 	until   int64      // the slot at which its hold ends
 	hold    time.Duration
 }
 
-func (s *shaper) endGroup(bits float64) { s.carried = [2]float64{bits, s.carried[0]} }
+func (s *shaper) endGroup(bits float64) {
+	copy(s.carried[1:], s.carried[:])
+	s.carried[0] = bits
+}
 
 // overflowed takes the rate at which a standing queue was served in a slot, and the capacity that the path had been taken for.
 // A path that has narrowed also falls short of its bursts. But it carries less than it did, and has not overflowed at that rate before.
@@ -28,7 +34,8 @@ func (s *shaper) overflowed(at int64, rate, capacity Rate) {
 		return // the seats that it gave do fit
 	}
 	again := above(s.left) && rate.Bits < near*s.rate.Bits && s.rate.Bits < near*rate.Bits && at-s.until < slotsIn(firstHold)
-	switch outgrown := s.carried[1] > 0 && rate.Bits >= max(s.carried[0], s.carried[1]) && at-s.until >= slotsIn(firstHold); {
+	narrowed := narrowedBy*rate.Bits <= slices.Max(s.carried[:])
+	switch outgrown := !narrowed && s.carried[1] > 0 && rate.Bits >= max(s.carried[0], s.carried[1]) && at-s.until >= slotsIn(firstHold); {
 	case again:
 		s.hold = min(max(2*s.hold, firstHold), longestHold)
 	case outgrown:
