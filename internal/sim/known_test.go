@@ -65,6 +65,7 @@ var sideEffects = map[string]string{
 	"edges-fail-in-pairs":                 longGap,
 	"no-majority-no-keyframe":             longGap,
 	"a-takeover-skips-the-default-trail":  longGap,
+	"narrows-shallow":                     `a gap over 1s`,
 	"squeeze-bits":                        refusedMove,
 	"sudden-kickoff":                      `told "busy"`,
 	"zones-farthest-is-lost":              longGap + "|" + lateStart,

@@ -47,7 +47,9 @@ func (s *slot) witness() report { return s.quickest[min(s.timed/quickShare, len(
 type history struct {
 	slots   [256]slot
 	present int64
-	delay   time.Duration // of feedback
+	delay   time.Duration   // of feedback, as a rule
+	queued  time.Duration   // what the path's queue adds to that just now, if it is beyond the allowance
+	waits   []time.Duration // that have been reported since that was measured
 	// A receiver measures a wait against its least delay, so one that came after calmAt may take a standing queue for none.
 	calmAt mono.Time
 
@@ -55,6 +57,31 @@ type history struct {
 }
 
 func (h *history) slot(n int64) *slot { return &h.slots[n%int64(len(h.slots))] }
+
+// measureQueue finds the wait that the trains in some feedback share. There is none unless most viewers are in trouble.
+func (h *history) measureQueue(feedback []*Feedback, troubled bool) {
+	if !troubled {
+		h.queued, h.waits = 0, h.waits[:0]
+		return
+	}
+	for _, f := range feedback {
+		for _, r := range f.reports {
+			if r.wait >= 0 && r.since < h.calmAt {
+				h.waits = append(h.waits, r.wait)
+			}
+		}
+	}
+	if len(h.waits) < quickShare {
+		return
+	}
+	slices.Sort(h.waits)
+	if h.queued, h.waits = min(h.waits[len(h.waits)/quickShare], deepestQueue), h.waits[:0]; h.queued < allowance {
+		h.queued = 0
+	}
+}
+
+// reported returns the time up to which the feedback on what was sent is complete.
+func (h *history) reported(now mono.Time) mono.Time { return now.Add(-h.delay - h.queued) }
 
 // record takes the shards' feedback.
 func (h *history) record(now mono.Time, feedback []*Feedback) {
@@ -70,7 +97,7 @@ func (h *history) record(now mono.Time, feedback []*Feedback) {
 		}
 		for _, r := range f.reports {
 			if slotAt(r.sentAt) >= oldest {
-				h.enter(r, startOf(f.slot).Sub(r.sentAt))
+				h.enter(r, startOf(f.slot).Sub(r.sentAt)-h.queued)
 			}
 		}
 	}

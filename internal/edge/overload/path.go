@@ -37,7 +37,8 @@ const (
 // Feedback cannot tell whether bits or packets are short, so both are limited.
 type path struct {
 	history
-	judged int64 // the first slot that has yet to be
+	judged    int64 // the first slot that has yet to be
+	soundFrom int64 // the first whose waits can be believed, after a shard was last starved
 
 	best    [4]Rate // delivered, in this group and those before
 	state   pathState
@@ -82,13 +83,16 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	if len(s.Viewers) > 0 {
 		p.firstAt = s.Viewers[min(len(s.Viewers)-1, leastTrains)].Since.Add(joinTime)
 	}
+	p.measureQueue(s.Feedback, p.vote.standing)
 	if p.record(now, s.Feedback); starved || p.judged == 0 {
 		p.judged, p.queue = (p.present+window)/round*round+round, standingQueue{}
+		p.soundFrom = p.judged
 	}
-	for ; startOf(p.judged+round+1) <= now.Add(-p.delay); p.judged += round {
+	p.boundBacklog()
+	for ; startOf(p.judged+round+1) <= p.reported(now); p.judged += round {
 		p.judge(p.judged, p.judged+round)
 	}
-	reported := slotAt(now.Add(-p.delay))
+	reported := slotAt(p.reported(now))
 	latest := p.sum(reported-round, reported)
 	p.usage.add(latest.over(Interval).Plus(p.requests.latest))
 	if !p.limited() && p.swamped(reported) {
@@ -263,7 +267,10 @@ func (p *path) judge(from, to int64) {
 		p.cut(c.Times(drainGain))
 	case p.vote.standing && (r.queued > r.timed*2/3 || r.timed > 0 && p.queue.from > 0 && lately.loss() > heavyLoss):
 		if rate, full := p.queue.follow(&p.history, cmp.Or(r.first, r.last), r.last, atPace); full && heeded {
-			p.overflowed(rate.Times(cruiseGain), atPace)
+			if p.links.lossy(lately) { // loss is reported late, so the rate seems higher than it is
+				rate = rate.Times(cruiseGain)
+			}
+			p.overflowed(rate, atPace)
 		}
 	case r.timed > 0 || p.queue.from == 0:
 		// If all viewers are new, the first of them will do: they came before the others made a queue.

@@ -1,0 +1,30 @@
+package overload
+
+import (
+	"testing"
+	"time"
+)
+
+func TestAPathThatNarrowsBehindADeepQueueIsLimitedWithinASecond(t *testing.T) {
+	for _, depth := range []float64{0.5, 1, 2, 5} {
+		for _, share := range []float64{0.3, 0.6} {
+			m := newModel(1).seat(crowd)
+			m.queueLimit = depth
+			m.narrow(share, true)
+			if m.run(time.Second); !m.Measured || m.learnt() > near*share || m.learnt()*near < share {
+				t.Errorf("%v of the load behind %v s is taken for %.2f", share, depth, m.learnt())
+			}
+		}
+	}
+}
+
+func TestReceiversThatStallTogetherShowNoBacklog(t *testing.T) {
+	for _, stall := range []time.Duration{300 * time.Millisecond, 700 * time.Millisecond} {
+		m := newModel(1).seat(crowd)
+		until := m.now.Add(stall)
+		m.link = func(int) link { return link{wait: max(until.Sub(m.now), 0)} }
+		if m.run(2 * group); m.path.cutAt != 0 {
+			t.Errorf("a stall of %v cut the limit", stall)
+		}
+	}
+}
