@@ -33,6 +33,9 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := whole.CheckPlaylists(); err != nil {
+		return err
+	}
 	whole, missing := whole.OnDisk()
 	if len(missing) > 0 {
 		fmt.Fprintf(os.Stderr, "The folder lacks files that its playlists name, as a copy of a live recording may. Segments left out: %d, such as %s\n", len(missing), missing[0])

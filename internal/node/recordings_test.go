@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 	"os"
@@ -13,9 +14,13 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/packager"
 	"spillway.example/spillway/internal/sim/virtual"
 	"spillway.example/spillway/lab/link"
 )
@@ -102,5 +107,53 @@ func TestPackagersAtOneAddressReplayTheFullestRecordingAndDoNotMixTheirs(t *test
 		own := playlistIn(c.getHLS(late, "recording.m3u8"+query+"&recorder=late"))
 		c.expect(c.getHLS(late, own), 200, "")
 		c.expect(c.getHLS(early, own), 404, signal.NotFound)
+	})
+}
+
+func TestARecordingIsNotDeniedWhileItsOnlyPackagerIsAway(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		stays := c.add("stays", "origin,edge,packager")
+		leaves := c.add("leaves", "packager", func(c *Config) { c.Record = t.TempDir() })
+		c.publish(stays, "game", 0)
+		time.Sleep(10 * time.Second)
+		leaves.Close()
+		time.Sleep(30 * time.Second)
+		query := "?token=" + c.token(token.Watch, "cup")
+		c.expect(c.do(http.MethodGet, stays.self.URL+"/hls/cup/recordings"+query, ""), 503, signal.Unavailable)
+		c.expect(c.getHLS(stays, "recording.m3u8"+query), 503, signal.Unavailable)
+		c.expect(c.do(http.MethodGet, stays.self.URL+"/hls/semi/recordings?token="+c.token(token.Watch, "semi"), ""), 404, signal.NotFound)
+	})
+}
+
+func TestAPackagerThatIsSlowToMeasureItsRecordingIsWaitedFor(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		slow := c.add("slow", "origin")
+		asked := testkit.Must(packager.New(packager.Config{
+			Name: "asked", Calls: c.add("asked", "edge").calls, Packagers: func() []fleet.Member { return []fleet.Member{{Name: "asked"}, {Name: "slow"}} },
+		}))
+		takes := make(chan time.Duration, 1)
+		rpc.Method[struct{}, []frontdoor.Recording]("hls-recordings").Handle(slow.calls, func(context.Context, struct{}) ([]frontdoor.Recording, error) {
+			time.Sleep(<-takes)
+			return []frontdoor.Recording{{Stream: "game", Length: time.Hour}}, nil
+		})
+		time.Sleep(5 * time.Second)
+		list := func(delay time.Duration) ([]frontdoor.Recording, time.Duration) {
+			takes <- delay
+			askedAt := time.Now()
+			recordings := testkit.Must(asked.Recorded(t.Context(), "cup"))
+			return recordings, time.Since(askedAt)
+		}
+		if got, _ := list(3 * time.Second); len(got) != 1 {
+			t.Errorf("the list has %v", got)
+		}
+		list(20 * time.Second)
+		if _, took := list(20 * time.Second); took > 1500*time.Millisecond {
+			t.Errorf("a packager that hangs holds up the second request for %v", took)
+		}
+		time.Sleep(20 * time.Second)
 	})
 }

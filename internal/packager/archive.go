@@ -1,6 +1,8 @@
 package packager
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -67,12 +69,12 @@ func fromDisk[T any](a *archive, key string, read func() (T, error)) (value T, e
 	return result.Val.(T), nil
 }
 
-// file returns nil and no error if there is no such file.
-func (a *archive) file(id media.StreamID, name string) ([]byte, error) {
-	return fromDisk(a, id.String()+"/"+name, func() ([]byte, error) {
-		data, err := recording.ReadFile(a.dir, id, name)
+// recordedFile returns nil and no error if there is no such file.
+func (p *Packager) recordedFile(id media.StreamID, name string) ([]byte, error) {
+	return fromDisk(p.archive, id.String()+"/"+name, func() ([]byte, error) {
+		data, err := recording.ReadFile(p.archive.dir, id, name)
 		if errors.Is(err, fs.ErrNotExist) {
-			return nil, nil
+			return nil, p.recorder.CheckDisk()
 		}
 		return data, err
 	})
@@ -108,7 +110,7 @@ func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
 	if err != nil {
 		return clip{}, err
 	}
-	whole, err := fromDisk(p.archive, request.Stream.String(), func() (*recording.Recording, error) { return recording.Read(p.archive.dir, request.Stream) })
+	whole, err := fromDisk(p.archive, request.Stream.String(), func() (*recording.Recording, error) { return p.recorder.Read(request.Stream) })
 	if err != nil {
 		return clip{}, err
 	}
@@ -126,9 +128,11 @@ func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
 	return c, nil
 }
 
-func (p *Packager) recordedIndex(request frontdoor.PlaylistRequest) ([]byte, error) {
+func (p *Packager) recordedIndex(ctx context.Context, request frontdoor.PlaylistRequest) ([]byte, error) {
 	c, err := p.readClip(request)
-	if err != nil {
+	if refusal, ok := errors.AsType[*signal.Refusal](err); ok && refusal.Reason == signal.NotFound && !request.Query.Has(recorder) {
+		return nil, cmp.Or(p.doubtRecording(ctx, request.Stream.Broadcast), err)
+	} else if err != nil {
 		return nil, err
 	}
 	offers, err := fromDisk(p.archive, request.Stream.String()+"?"+keep(request.Query, "from", "to").Encode(), c.Offers)
@@ -146,9 +150,16 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 	if err != nil {
 		return nil, err
 	}
-	playlist := c.Playlist(rendition, c.ended)
-	if p.config.RecordFor > 0 {
-		playlist.Slide(c.whole.NumberingOf(c.whole.Between(c.from, time.Time{}), rendition))
-	}
-	return playlist.Text(p.addresses(request)), nil
+	// Listing a recording of days takes the processor a while, so the viewers who ask meanwhile share the result.
+	key := fmt.Sprintf("%p %v %v %s", c.whole, c.ended, rendition, keep(request.Query, "from", "to", signingKey).Encode())
+	return fromDisk(p.archive, key, func() ([]byte, error) {
+		playlist, rest := c.Playlist(rendition, c.ended), c.whole
+		if p.config.RecordFor > 0 {
+			if !c.from.IsZero() {
+				rest = c.whole.Between(c.from, time.Time{})
+			}
+			playlist.Slide(c.whole.NumberingOf(rest, rendition))
+		}
+		return playlist.Text(p.addresses(request)), nil
+	})
 }

@@ -59,7 +59,7 @@ func (p *Packager) findFile(ctx context.Context, id media.StreamID, name string)
 		s.read(func(state *hls.Stream) { data, _ = state.File(name) })
 	}
 	if data == nil && p.archive != nil && !hls.IsPart(name) {
-		data, err = p.archive.file(id, name) // a live viewer's file may come even though the disk fails
+		data, err = p.recordedFile(id, name) // a live viewer's file may come even though the disk fails
 	}
 	if data == nil && s != nil && p.tree.Ready() {
 		data = s.awaitFile(ctx, name)

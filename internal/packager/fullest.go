@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/rpc"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/recording"
 )
@@ -20,8 +22,6 @@ import (
 const (
 	measureRecordings rpc.Method[recordingsQuery, []frontdoor.Recording] = "hls-recordings"
 
-	// measureWithin is how long a packager waits for the others. The shipped cache rules ask again after 1.5 s.
-	measureWithin = time.Second
 	// sameLength is by how much two whole recordings of a live stream may differ: one has stored a segment that the other is about to.
 	sameLength = 4 * time.Second
 )
@@ -44,12 +44,12 @@ func (p *Packager) ownRecordings(_ context.Context, query recordingsQuery) ([]fr
 				continue
 			}
 			measured := frontdoor.Recording{Stream: name} // one that cannot be read has no length, and its replay says why
-			if whole, err := recording.Read(p.archive.dir, media.StreamID{Broadcast: query.Broadcast, Stream: name}); err == nil {
+			if whole, err := p.recorder.Read(media.StreamID{Broadcast: query.Broadcast, Stream: name}); err == nil {
 				measured.Length = whole.Between(query.From, query.To).Covered()
 			}
 			found = append(found, measured)
 		}
-		return found, err
+		return found, cmp.Or(err, p.recorder.CheckDisk())
 	})
 }
 
@@ -60,8 +60,6 @@ func (p *Packager) recordingsBeside(ctx context.Context, query recordingsQuery) 
 	if self < 0 {
 		return "", nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, measureWithin)
-	defer cancel()
 	var calls sync.WaitGroup
 	var mu sync.Mutex
 	address, found = members[self].HLS, map[string][]frontdoor.Recording{}
@@ -70,7 +68,7 @@ func (p *Packager) recordingsBeside(ctx context.Context, query recordingsQuery) 
 			continue
 		}
 		calls.Go(func() {
-			if recordings, err := measureRecordings.Call(ctx, p.config.Calls, other.Name, query); err == nil && len(recordings) > 0 {
+			if recordings, err := p.measureAt(ctx, other.Name, query); err == nil && len(recordings) > 0 {
 				mu.Lock()
 				defer mu.Unlock()
 				found[other.Name] = recordings
@@ -79,6 +77,28 @@ func (p *Packager) recordingsBeside(ctx context.Context, query recordingsQuery) 
 	}
 	calls.Wait()
 	return address, found
+}
+
+// measureAt asks another packager. A viewer that hangs up does not end the call, whose outcome says how long the next may take.
+func (p *Packager) measureAt(ctx context.Context, name string, query recordingsQuery) ([]frontdoor.Recording, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), p.others.patienceWith(name))
+	defer cancel()
+	recordings, err := measureRecordings.Call(ctx, p.config.Calls, name, query)
+	p.others.noteAnswer(name, err)
+	return recordings, err
+}
+
+// doubtRecording returns a refusal if a packager that has recorded a broadcast is out of service, or does not say what it has.
+func (p *Packager) doubtRecording(ctx context.Context, broadcast string) error {
+	for _, name := range p.others.of(broadcast) {
+		if slices.ContainsFunc(p.config.Packagers(), func(m fleet.Member) bool { return m.Name == name && !m.Drained }) {
+			if _, err := p.measureAt(ctx, name, recordingsQuery{Broadcast: broadcast}); err == nil {
+				continue
+			}
+		}
+		return signal.Refuse(signal.Unavailable, "a packager that has recorded %s is away", broadcast)
+	}
+	return nil
 }
 
 // Recorded implements frontdoor.Packager.
@@ -95,6 +115,9 @@ func (p *Packager) Recorded(ctx context.Context, broadcast string) ([]frontdoor.
 				all = append(all, theirs)
 			}
 		}
+	}
+	if len(all) == 0 {
+		err = cmp.Or(err, p.doubtRecording(ctx, broadcast))
 	}
 	return all, err
 }

@@ -62,6 +62,7 @@ type Packager struct {
 	archive  *archive
 	demand   demand
 	endings  *endings
+	others   *otherRecorders
 	keys     keys
 
 	startedAt mono.Time
@@ -85,7 +86,7 @@ func New(config Config) (p *Packager, err error) {
 	p = &Packager{
 		config: config, startedAt: mono.Now(), wake: make(chan struct{}, 1), stop: func() {},
 		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{}, peers: map[string]*peer{},
-		endings: newEndings(), keys: keys{ring: config.Ring, public: config.Public},
+		endings: newEndings(), others: newOtherRecorders(), keys: keys{ring: config.Ring, public: config.Public},
 	}
 	if config.Record != "" {
 		if p.recorder, err = recording.Open(config.Record, config.Log); err != nil {

@@ -32,6 +32,7 @@ type comparison struct {
 type streamHistories struct {
 	Stream    media.StreamID
 	Histories hls.Histories
+	Recorded  bool // the packager records the stream
 }
 
 // peer is the goroutine that calls one other packager.
@@ -114,7 +115,9 @@ func (p *Packager) describe(streams []media.StreamID) comparison {
 	ours := comparison{From: p.config.Alias}
 	for _, id := range streams {
 		if s := p.stream(id); s != nil {
-			s.read(func(state *hls.Stream) { ours.Streams = append(ours.Streams, streamHistories{id, state.Histories()}) })
+			s.read(func(state *hls.Stream) {
+				ours.Streams = append(ours.Streams, streamHistories{id, state.Histories(), p.records(id)})
+			})
 		}
 	}
 	return ours
@@ -126,6 +129,9 @@ func (p *Packager) hear(theirs comparison) {
 		return
 	}
 	for _, told := range theirs.Streams {
+		if told.Recorded {
+			p.others.noteRecording(told.Stream.Broadcast, fleet.GivenName(theirs.From))
+		}
 		if s := p.stream(told.Stream); s != nil {
 			s.announce(func(state *hls.Stream) bool {
 				return state.Hear(mono.Now(), p.config.Alias, theirs.From, told.Histories)

@@ -49,7 +49,7 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 			http.Redirect(w, r, address, http.StatusFound)
 			return nil
 		}
-		text, err = p.recordedIndex(withDefaultAudio(w, r, request))
+		text, err = p.recordedIndex(ctx, withDefaultAudio(w, r, request))
 	case known && recorded:
 		text, err = p.recordedPlaylist(request, rendition)
 	case known:

@@ -183,6 +183,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A frame that its sender cut short went out as whole](cut-frame.md)
 - [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
 - [A restarted packager ends the replay of an event that goes on](restarted-packager-ends-a-replay.md)
+- [A long recording is slow to replay, and loses to a short one](every-request-parses-the-recording.md)
+- [A replay has other numbers while retention rewrites it](sweep-shifts-a-replays-numbers.md)
+- [The first entry of a take changes after it was listed](first-entry-of-a-take-changes.md)
+- [A recording that lacks files is served or exported as if it were whole](missing-files-taken-for-the-truth.md)
 - [A packager without a feed ends a live event's replay](cut-off-packager-ends-a-replay.md)
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)

@@ -53,9 +53,7 @@ func (t *take) between(from, to time.Time) (kept take) {
 	}
 	kept.trimmed = t.trimmed && start == 0
 	for r := range hls.Renditions {
-		for _, s := range cutAt(beginAt(t.segments[r], r, start), end) {
-			kept.add(r, s)
-		}
+		kept.set(r, cutAt(beginAt(t.segments[r], r, start), end))
 	}
 	return kept
 }

@@ -35,13 +35,10 @@ func (d *directory) claim() error {
 	path := filepath.Join(d.path, lockName)
 	if d.disk == nil {
 		d.disk = statNearest(d.path)
-	} else {
-		switch found, err := os.Stat(path); {
-		case err == nil && d.lock != nil && os.SameFile(found, d.held):
-			return nil
-		case errors.Is(err, fs.ErrNotExist) && !d.onDiskOf(d.disk, d.path):
-			return fmt.Errorf("the disk of %s has gone: mount it again, or create %s to record on the disk that is there now", d.path, path)
-		}
+	} else if found, err := os.Stat(path); err == nil && d.lock != nil && os.SameFile(found, d.held) {
+		return nil
+	} else if err := d.checkMounted(); err != nil {
+		return err
 	}
 	if err := os.MkdirAll(d.path, 0o750); err != nil {
 		return err
@@ -60,6 +57,14 @@ func (d *directory) claim() error {
 		return fmt.Errorf("%s cannot be locked (%w): each packager needs a directory of its own", d.path, err)
 	}
 	d.lock, d.held, d.disk = lock, held, held
+	return nil
+}
+
+// checkMounted must be called with the mutex.
+func (d *directory) checkMounted() error {
+	if d.disk != nil && isAbsent(d.path, lockName) && !d.onDiskOf(d.disk, d.path) {
+		return fmt.Errorf("the disk of %s has gone: mount it again, or create %s to record on the disk that is there now", d.path, filepath.Join(d.path, lockName))
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -72,24 +73,34 @@ func (r *Recording) readSegment(track *cmaf.Init, s stored) ([]byte, error) {
 	return data, nil
 }
 
+// CheckPlaylists returns an error if the folder's index names a playlist that is missing.
+func (r *Recording) CheckPlaylists() error {
+	index, err := os.ReadFile(filepath.Join(r.folder, indexName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for rendition := range hls.Renditions {
+		if name := rendition.Playlist(); bytes.Contains(index, []byte(name)) && isAbsent(r.folder, name) {
+			return fmt.Errorf("%s is missing: restore it, or remove %s there to export the rest", filepath.Join(r.folder, name), indexName)
+		}
+	}
+	return err
+}
+
 // OnDisk leaves out the segments whose files a copy of a live recording lacks, and those that depend on them. It returns the paths of all these.
 //
 // Such a copy's playlists may be newer than its list of files, and retention may have deleted files before they were copied.
 // A file that is missing anywhere else is damage, and stays in the recording for Export to report.
 func (r *Recording) OnDisk() (rest *Recording, missing []string) {
-	absent := func(name string) bool {
-		_, err := os.Stat(filepath.Join(r.folder, name))
-		return errors.Is(err, fs.ErrNotExist)
-	}
+	absent := func(name string) bool { return isAbsent(r.folder, name) }
 	var kept [hls.Renditions][]stored
-	for rendition := range hls.Renditions {
-		segments := r.segments(rendition)
+	for rendition, playlist := range r.playlists {
+		segments := playlist.segments
 		gone := make([]bool, len(segments))
-		for i, s := range slices.Backward(segments) {
-			wasLast := i == len(segments)-1 || gone[i+1] || !segments[i+1].follows(s)
-			gone[i] = wasLast && absent(s.name)
+		for i, s := range segments {
+			gone[i] = r.absent[s.name]
 		}
-		live, expiring := !r.ended[rendition], r.expired[rendition].segments > 0
+		live, expiring := !playlist.ended, playlist.expired.segments > 0
 		if !live && !slices.Contains(gone, false) {
 			kept[rendition] = segments
 			continue

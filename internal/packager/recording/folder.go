@@ -35,18 +35,20 @@ var (
 //
 // The operator may move, replace or restore any file at any time. So a playlist is written only if it is still the file that was last read.
 type folder struct {
-	path string
-	sync func(*os.File) error
+	path   string
+	sync   func(*os.File) error
+	reader *reader
 
 	playlists [hls.Renditions]playlistEnd
 	takes     []stored                  // the segment of each take whose frames reach furthest, in the takes' order
 	reached   map[source]media.Position // the end of what is stored of each; nil if the playlists must be read
 	indexed   bool                      // the index names every playlist
 
-	inits    [hls.Renditions]*cmaf.Init // of each rendition's latest segment
-	recent   [hls.Renditions][]stored   // the last segments that the playlists have named
-	overlaps [hls.Renditions]overlap    // of each rendition's latest segment
-	lost     int                        // how many of those have gone from the recording; the recorder resets it
+	inits      [hls.Renditions]*cmaf.Init // of each rendition's latest segment
+	recent     [hls.Renditions][]stored   // the last segments that the playlists have named
+	overlaps   [hls.Renditions]overlap    // of each rendition's latest segment
+	lost       int                        // how many of those have gone from the recording; the recorder resets it
+	unrestored int                        // how many of the playlists' last entries had no file; they count as lost if the recording goes on
 }
 
 // source is one rendition of one publication. Positions of two publications cannot be compared, since a fleet that restarts begins a new timeline.
@@ -60,14 +62,6 @@ type playlistEnd struct {
 	file fs.FileInfo // as it was last read or written; nil if it does not exist
 	size int64
 	last stored
-}
-
-// is reports whether a file, which may be nil, is the playlist as it was last read or written.
-func (p playlistEnd) is(file fs.FileInfo) bool {
-	if p.file == nil || file == nil {
-		return p.file == file
-	}
-	return os.SameFile(p.file, file) && p.file.Size() == file.Size() && p.file.ModTime().Equal(file.ModTime())
 }
 
 func folderOf(dir string, id media.StreamID) string {
@@ -91,7 +85,7 @@ func (f *folder) refresh() (err error) {
 		if found[r].file, err = f.stat(r.Playlist()); err != nil {
 			return err
 		}
-		current = current && f.playlists[r].is(found[r].file)
+		current = current && isUnchanged(f.playlists[r].file, found[r].file)
 	}
 	if current {
 		return nil
@@ -114,12 +108,14 @@ func (f *folder) load() error {
 	}
 	var listed [hls.Renditions][]stored
 	var unlisted []entry
+	whole, err := f.reader.read()
+	if err != nil {
+		return err
+	}
+	f.unrestored = 0
 	for r := range hls.Renditions {
-		playlist, err := readPlaylist(f.path, r)
-		if err != nil {
-			return err
-		}
-		listed[r], f.playlists[r].size = playlist.segments, playlist.size
+		playlist := whole.playlists[r]
+		listed[r], f.playlists[r].size = slices.Clip(playlist.segments), playlist.size
 		names := map[string]bool{}
 		for _, s := range playlist.segments {
 			f.note(r, s)
@@ -147,8 +143,14 @@ func (f *folder) load() error {
 			return err
 		}
 	}
-	for r := range listed {
+	for r := range hls.Renditions {
 		f.recent[r] = slices.Clone(lastOf(listed[r]))
+		for i := len(listed[r]) - 1; i >= 0 && whole.absent[listed[r][i].name]; i-- {
+			f.unrestored++
+		}
+		if last := f.playlists[r].last; whole.absent[last.name] {
+			f.reached[source{r, last.publication}]++ // no segment may continue the run, or depend on it
+		}
 	}
 	f.lost += lost
 	return nil
@@ -208,6 +210,7 @@ func (f *folder) store(segment *hls.Segment) error {
 		return err
 	}
 	f.recent[r], f.overlaps[r] = lastOf(append(f.recent[r], s)), overlapped
+	f.lost, f.unrestored = f.lost+f.unrestored, 0
 	return f.writeIndex()
 }
 
@@ -281,7 +284,7 @@ func (f *folder) extend(r hls.Rendition, text []byte) error {
 		return err
 	}
 	defer file.Close()
-	if found, err := file.Stat(); err != nil || !end.is(found) {
+	if found, err := file.Stat(); err != nil || !isUnchanged(end.file, found) {
 		return cmp.Or(err, errChanged)
 	}
 	if end.file.Size() > end.size {
@@ -319,7 +322,7 @@ func (f *folder) writeIndex() error {
 	if index, _ := f.stat(indexName); index != nil && f.indexed {
 		return nil
 	}
-	recording, err := read(f.path)
+	recording, err := f.reader.read()
 	if err != nil {
 		return err
 	}

@@ -8,10 +8,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -91,48 +89,39 @@ type storedPlaylist struct {
 	ended    bool
 	// size is the offset at which the last segment's lines end. What follows is the end tag, or a write that a crash has cut short.
 	// A playlist that does not exist has the size zero.
-	size int64
+	size  int64
+	lines int // up to there
 }
 
-func readPlaylist(folder string, r hls.Rendition) (p storedPlaylist, err error) {
-	path := filepath.Join(folder, r.Playlist())
-	text, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return p, nil
-	} else if err != nil {
-		return p, err
-	}
-	if p, err = parsePlaylist(text); err != nil {
-		return p, fmt.Errorf("%s: %w", path, err)
-	}
-	return p, nil
-}
-
-func parsePlaylist(text []byte) (p storedPlaylist, err error) {
+// extendedBy returns the playlist with the entries of a text that begins at its size. It may append to the segments in place.
+func (p storedPlaylist) extendedBy(text []byte) (storedPlaylist, error) {
 	var next stored
-	var offset int64
-	number := 0
+	if len(p.segments) > 0 {
+		next.init = p.segments[len(p.segments)-1].init
+	}
+	start, offset, number := p.size, p.size, p.lines
 	text = text[:bytes.LastIndexByte(text, '\n')+1]
+	p.segments = slices.Grow(p.segments, bytes.Count(text, []byte(segmentTag)))
 	p.ended = bytes.Contains(text, []byte(strings.TrimSpace(hls.EndTag)))
 	// A crash can damage only the last entry, which is then left out.
 	damaged := func() error {
-		rest, tag := text[p.size:], []byte(segmentTag)
-		if p.size == 0 || bytes.Contains(text[offset:], tag) || bytes.Count(rest, tag) > 1 || len(rest) > maxEntryBytes {
+		rest, tag := text[p.size-start:], []byte(segmentTag)
+		if p.size == 0 || bytes.Contains(text[offset-start:], tag) || bytes.Count(rest, tag) > 1 || len(rest) > maxEntryBytes {
 			return fmt.Errorf("the entry on line %d is damaged", number)
 		}
 		return nil
 	}
-	for raw := range bytes.Lines(text) {
+	for raw := range strings.Lines(string(text)) {
 		offset, number = offset+int64(len(raw)), number+1
-		line := strings.TrimSpace(strings.TrimPrefix(string(raw), "\ufeff"))
-		if strings.ContainsFunc(line, func(c rune) bool { return c != '\t' && unicode.IsControl(c) || c == unicode.ReplacementChar }) {
+		line := strings.TrimSpace(strings.TrimPrefix(raw, "\ufeff"))
+		if !isText(line) {
 			return p, damaged()
 		}
 		if version, ok := strings.CutPrefix(line, versionTag); ok {
 			if version != strconv.Itoa(Version) {
 				return p, fmt.Errorf("it has format version %.20q, and this release reads version %d", version, Version)
 			}
-			p.size = offset
+			p.size, p.lines = offset, number
 		} else if fields, ok := strings.CutPrefix(line, expiredTag); ok {
 			if _, err := fmt.Sscanf(fields, expiredFields, &p.expired.segments, &p.expired.breaks, &p.expired.entries, &p.expired.takes); err != nil {
 				return p, fmt.Errorf("line %d is damaged", number)
@@ -141,18 +130,16 @@ func parsePlaylist(text []byte) (p storedPlaylist, err error) {
 			if next.bytes != 0 && p.size > 0 { // the entry before has lost its name
 				return p, fmt.Errorf("the entry before line %d is damaged", number)
 			}
-			found, _ := fmt.Sscanf(fields, segmentFields+timingFields,
-				&next.take, &next.publication, &next.start, &next.end, &next.bytes, &next.independent, &next.idle, &next.ahead, &next.late)
-			if found < strings.Count(segmentFields, "%") {
+			if !next.scan(fields) {
 				next.bytes = 0
 			}
 		} else if name, ok := strings.CutPrefix(line, mapTag); ok {
-			next.init = strings.Trim(name, `"`)
+			next.init = strings.Clone(strings.Trim(name, `"`))
 		} else if line != "" && line[0] != '#' && p.size > 0 {
 			if next.bytes <= 0 || next.end <= next.start || !fileName.MatchString(line) || !fileName.MatchString(next.init) {
 				return p, damaged()
 			}
-			next.name = line
+			next.name, p.lines = strings.Clone(line), number
 			p.segments, p.size, next = append(p.segments, next), offset, stored{init: next.init}
 		}
 	}
@@ -160,4 +147,13 @@ func parsePlaylist(text []byte) (p storedPlaylist, err error) {
 		return p, errors.New("it is not a playlist of a Spillway recording")
 	}
 	return p, nil
+}
+
+func isText(line string) bool {
+	for _, c := range line {
+		if (c < ' ' || c > '~') && (c != '\t' && unicode.IsControl(c) || c == unicode.ReplacementChar) {
+			return false
+		}
+	}
+	return true
 }

@@ -35,6 +35,7 @@ func bytesPerTick(segments []stored) float64 {
 // fillPauses puts another layer's segments where a layer has no pictures. The other layer takes over at
 // its last keyframe before the pause, and hands back at the first keyframe after it, so no picture is left out.
 func fillPauses(own, other []stored) (merged []stored) {
+	merged = slices.Grow(merged, len(own))
 	var reached media.Position // the pictures in merged go on without a pause until here
 	fillUntil := func(keyframe media.Position) {
 		first := sort.Search(len(other), func(i int) bool { return other[i].framesEnd() > reached+media.SameInstant })

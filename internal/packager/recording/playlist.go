@@ -25,7 +25,7 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 	p := hls.Playlist{Ended: ended}
 	for i, t := range r.takes {
 		growing := !ended && i == len(r.takes)-1
-		if growing && t.end-t.start < storedWithin && (t.picturesEnd() == 0 || len(t.segments[hls.Opus]) == 0) {
+		if growing && t.end-t.start < storedWithin {
 			break // a segment with an earlier start may still come
 		}
 		var segments []stored
@@ -49,7 +49,7 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 
 // entries lists some of the take's segments, with gaps for what they leave out.
 func (t *take) entries(segments []stored, growing bool) (entries []hls.Entry) {
-	reached := t.start
+	entries, reached := make([]hls.Entry, 0, len(segments)), t.start
 	for i, s := range segments {
 		if i > 0 && s.start-reached >= minSilence {
 			entries = append(entries, hls.Gaps(reached, s.start)...)
@@ -76,7 +76,7 @@ func (t *take) sound(r hls.Rendition, growing bool) (segments []stored) {
 	if growing {
 		end = onGrid(t.end - maxHole)
 	}
-	reached := t.fillFrom(t.end)
+	segments, reached := slices.Grow(segments, len(t.segments[r])), t.fillFrom(t.end)
 	for i, s := range t.segments[r] {
 		if i == 0 {
 			reached = t.fillFrom(s.start)
@@ -96,12 +96,23 @@ func (t *take) sound(r hls.Rendition, growing bool) (segments []stored) {
 // Retention trims each rendition at its own segments, and nothing may take the numbers of those that it has deleted.
 func (t *take) fillFrom(first media.Position) media.Position {
 	if !t.trimmed {
-		return t.start
+		return min(t.senderStart(), first)
 	}
 	if start := t.listedStart(); first-start > maxHole {
 		return onGrid(start + fillerLength - 1)
 	}
 	return first
+}
+
+// senderStart returns where the take begins without AAC. That has a frame before the sender's first, and a slow ffmpeg may deliver it at any time.
+func (t *take) senderStart() media.Position {
+	start := t.end
+	for _, segments := range t.segments[:hls.AAC] {
+		if len(segments) > 0 {
+			start = min(start, segments[0].start)
+		}
+	}
+	return min(start, t.start+maxAudioPacket)
 }
 
 // listedStart returns where the take begins without the segments that came late. No replay lists those, and they outlive their neighbours.

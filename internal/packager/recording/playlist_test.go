@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -178,4 +179,21 @@ func TestRetentionKeepsTheEntryAtWhichALayerReturnedOutOfStep(t *testing.T) {
 		return
 	}
 	expireBySeconds(t, trackOf(1, 0, 0, 60), trackOf(1, 1, 0, 7), trackOf(1, 1, 36.1, 60), trackOf(1, media.Audio, 0, 60))
+}
+
+func TestASegmentThatBeginsFirstAndIsStoredLastChangesNoEntry(t *testing.T) {
+	for last, after := range map[hls.Rendition]int{1: 2, hls.AAC: 10} {
+		dir, segments := t.TempDir(), packaged(trackOf(1, 0, 0.2, 20), trackOf(1, media.Audio, 0.2, 20))
+		early := *segments[0]
+		early.Rendition, early.Name, early.Start = last, last.String()+"-early.m4s", early.Start-21*media.Second/1000
+		f, listed := testkit.Must(openFolder(dir, game, noSync)), ""
+		for _, s := range slices.Insert(segments, after, &early) {
+			testkit.Must(0, f.store(s))
+			now := string(testkit.Must(Read(dir, game)).Playlist(hls.Opus, false).Text(ownName))
+			if !strings.HasPrefix(now, listed) {
+				t.Fatalf("%s has changed\n%s\ninto\n%s", s.Name, listed, now)
+			}
+			listed = now
+		}
+	}
 }

@@ -33,7 +33,7 @@ var (
 	errHung    = fmt.Errorf("the disk has not answered for %v", slowAfter)
 )
 
-// Recorder writes segments to a directory. Its methods never wait for the disk, except for Close, and any goroutine may call them.
+// Recorder writes segments to a directory. Its methods wait for the disk only where they say so, and any goroutine may call them.
 type Recorder struct {
 	dir     directory
 	log     *slog.Logger
@@ -44,6 +44,7 @@ type Recorder struct {
 
 	mu               sync.Mutex
 	queues           map[media.StreamID]*queue
+	readers          map[media.StreamID]sharedReader
 	stats            Stats
 	unclaimed        error // why the directory has not been claimed since the start
 	lostAt, loggedAt time.Time
@@ -78,7 +79,7 @@ type Stats struct {
 func Open(dir string, log *slog.Logger) (*Recorder, error) {
 	r := &Recorder{
 		dir: directory{path: dir, onDiskOf: onDiskOf}, log: log, sync: (*os.File).Sync, limit: maxQueuedBytes,
-		closed: make(chan struct{}), queues: map[media.StreamID]*queue{}, unclaimed: errHung,
+		closed: make(chan struct{}), queues: map[media.StreamID]*queue{}, readers: map[media.StreamID]sharedReader{}, unclaimed: errHung,
 	}
 	first := make(chan error, 1)
 	r.writers.Go(func() {
@@ -170,7 +171,7 @@ func (r *Recorder) enqueue(id media.StreamID, segment *hls.Segment) {
 func (r *Recorder) activate(id media.StreamID) *queue {
 	q := r.queues[id]
 	if q == nil {
-		q = &queue{folder: folder{path: folderOf(r.dir.path, id), sync: r.sync}}
+		q = &queue{folder: folder{path: folderOf(r.dir.path, id), sync: r.sync, reader: r.readerOf(id)}}
 		r.queues[id] = q
 	}
 	if q.busyAt.IsZero() {

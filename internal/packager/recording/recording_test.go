@@ -39,10 +39,12 @@ func segmentsOf(ordinal int64, group time.Duration, from, to media.Position) (se
 	return segments
 }
 
+func parsePlaylist(text []byte) (storedPlaylist, error) { return storedPlaylist{}.extendedBy(text) }
+
 func noSync(*os.File) error { return nil }
 
 func openFolder(dir string, id media.StreamID, sync func(*os.File) error) (*folder, error) {
-	f := &folder{path: folderOf(dir, id), sync: sync}
+	f := &folder{path: folderOf(dir, id), sync: sync, reader: &reader{folder: folderOf(dir, id)}}
 	return f, f.refresh()
 }
 

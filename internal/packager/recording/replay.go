@@ -17,10 +17,12 @@ import (
 
 // Recording is what was stored of one stream when it was read. It never changes.
 type Recording struct {
-	folder  string
-	takes   []take
-	expired [hls.Renditions]expired
-	ended   [hls.Renditions]bool // the stored playlist has the end tag
+	folder    string
+	playlists [hls.Renditions]storedPlaylist // as they are stored; a clip has none
+	// absent names the segments at the end of a run whose files are missing. A copy of a live folder lacks those that came after it listed the files.
+	// They stay in the stored playlists, since they may be on their way back.
+	absent map[string]bool
+	takes  []take // of all other segments
 }
 
 // take is a stretch of one publication, with no long break.
@@ -32,43 +34,54 @@ type take struct {
 	segments   [hls.Renditions][]stored
 }
 
-func (t *take) add(r hls.Rendition, s stored) {
-	if t.end == 0 || s.start < t.start {
-		t.start, t.ahead = s.start, s.ahead
+// set gives the take a rendition's segments, which it may share with others.
+func (t *take) set(r hls.Rendition, segments []stored) {
+	t.segments[r] = slices.Clip(segments)
+	for i := range segments {
+		s := &segments[i]
+		if t.end == 0 || s.start < t.start {
+			t.start, t.ahead = s.start, s.ahead
+		}
+		if end := s.framesEnd(); end > t.end {
+			t.end, t.endedAt = end, s.timeOf(end)
+		}
 	}
-	if end := s.framesEnd(); end > t.end {
-		t.end, t.endedAt = end, s.timeOf(end)
-	}
-	t.segments[r] = append(t.segments[r], s)
 }
 
 // Read reads a stream's stored playlists. A packager may be writing them meanwhile.
-func Read(dir string, id media.StreamID) (*Recording, error) { return read(folderOf(dir, id)) }
+func Read(dir string, id media.StreamID) (*Recording, error) {
+	return (&reader{folder: folderOf(dir, id)}).read()
+}
 
-func read(folder string) (*Recording, error) {
-	recording := &Recording{folder: folder}
+func newRecording(folder string, playlists [hls.Renditions]storedPlaylist, absent map[string]bool) *Recording {
 	var segments [hls.Renditions][]stored
-	for r := range hls.Renditions {
-		playlist, err := readPlaylist(folder, r)
-		if err != nil {
-			return nil, err
+	trimmed := false
+	for r, playlist := range playlists {
+		if segments[r] = playlist.segments; len(absent) > 0 {
+			segments[r] = slices.DeleteFunc(slices.Clone(segments[r]), func(s stored) bool { return absent[s.name] })
 		}
-		segments[r], recording.expired[r], recording.ended[r] = playlist.segments, playlist.expired, playlist.ended
+		trimmed = trimmed || playlist.expired != expired{}
 	}
-	if recording.takes = takesOf(segments); !recording.Empty() {
-		recording.takes[0].trimmed = recording.expired != [hls.Renditions]expired{}
+	takes := takesOf(segments)
+	if len(takes) > 0 {
+		takes[0].trimmed = trimmed
 	}
-	return recording, nil
+	return &Recording{folder, playlists, absent, takes}
 }
 
 func takesOf(segments [hls.Renditions][]stored) (ordered []take) {
 	takes := map[int]*take{}
 	for r := range hls.Renditions {
-		for _, s := range segments[r] {
-			if takes[s.take] == nil {
-				takes[s.take] = new(take)
+		for rest := segments[r]; len(rest) > 0; {
+			number, n := rest[0].take, 1
+			for n < len(rest) && rest[n].take <= number {
+				n++
 			}
-			takes[s.take].add(r, s)
+			if takes[number] == nil {
+				takes[number] = new(take)
+			}
+			takes[number].set(r, rest[:n])
+			rest = rest[n:]
 		}
 	}
 	for _, number := range slices.Sorted(maps.Keys(takes)) {
@@ -138,8 +151,10 @@ func (r *Recording) Length() (length time.Duration) {
 func (r *Recording) Covered() (longest time.Duration) {
 	for rendition := range hls.Renditions {
 		var covered time.Duration
-		for _, s := range r.segments(rendition) {
-			covered += (s.end - s.start).Duration()
+		for _, t := range r.takes {
+			for _, s := range t.segments[rendition] {
+				covered += (s.end - s.start).Duration()
+			}
 		}
 		longest = max(longest, covered)
 	}

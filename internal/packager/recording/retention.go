@@ -103,7 +103,7 @@ func (f *folder) expire(before time.Time, ended bool) error {
 	if err := f.refresh(); err != nil && !isDiskFault(err) {
 		return err
 	}
-	whole, err := read(f.path)
+	whole, err := f.reader.read()
 	if err != nil {
 		return err
 	}
@@ -114,30 +114,40 @@ func (f *folder) expire(before time.Time, ended bool) error {
 		f.recent[r] = slices.DeleteFunc(f.recent[r], func(s stored) bool { return named[s.name] && !needed[s.name] })
 	}
 	if changed {
-		if err = f.rewrite(whole, kept, ended); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		whole.keepNumbers(kept)
+		f.reader.hold(whole)
+		if err = f.rewrite(kept, ended); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			_, err = f.removeMedia(before, needed)
-			err = errors.Join(err, f.rewrite(whole, kept, ended))
+			err = errors.Join(err, f.rewrite(kept, ended))
+		}
+		if f.reader.hold(nil); err == nil && !kept.namesNothing() {
+			err = f.writeIndex()
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if !kept.Empty() {
+	if !kept.namesNothing() {
 		needed = named
 	}
 	removed, err := f.removeMedia(before, needed)
-	if err == nil && kept.Empty() && (changed || removed) {
-		err = errors.Join(f.rewrite(kept, kept, ended), f.remove(scratchName), f.remove(indexName))
+	if err == nil && kept.namesNothing() && (changed || removed) {
+		err = errors.Join(f.rewrite(kept, ended), f.remove(scratchName), f.remove(indexName))
 		_, _ = os.Remove(f.path), os.Remove(filepath.Dir(f.path)) // a folder with anything else in it stays
 	}
 	return err
 }
 
+// namesNothing reports whether the stored playlists have no entry, with or without a file.
+func (r *Recording) namesNothing() bool {
+	return !slices.ContainsFunc(r.playlists[:], func(p storedPlaylist) bool { return len(p.segments) > 0 })
+}
+
 // files returns the names of the recording's segments and initialisation sections.
 func (r *Recording) files() map[string]bool {
 	names := map[string]bool{}
-	for rendition := range hls.Renditions {
-		for _, s := range r.segments(rendition) {
+	for _, playlist := range r.playlists {
+		for _, s := range playlist.segments {
 			names[s.name], names[s.init] = true, true
 		}
 	}
@@ -182,15 +192,16 @@ func (f *folder) remove(name string) error {
 }
 
 // rewrite has the stored playlists name only a part of what they did. It needs no free space if that is nothing.
-func (f *folder) rewrite(whole, kept *Recording, ended bool) (err error) {
+func (f *folder) rewrite(kept *Recording, ended bool) (err error) {
 	for r := range hls.Renditions {
+		playlist := kept.playlists[r]
 		// A replay fills a rendition whose own segments have all gone, so its playlist stays for its counts.
-		if kept.Empty() || !whole.Has(r) && whole.expired[r] == (expired{}) {
+		if kept.namesNothing() || playlist.isUnused() {
 			err = errors.Join(err, f.remove(r.Playlist()))
 			continue
 		}
-		text, previous := whole.expiredBefore(kept, r).header(), stored{}
-		for _, s := range kept.segments(r) {
+		text, previous := playlist.expired.header(), stored{}
+		for _, s := range playlist.segments {
 			text, previous = append(text, s.text(previous)...), s
 		}
 		if ended {
@@ -198,24 +209,27 @@ func (f *folder) rewrite(whole, kept *Recording, ended bool) (err error) {
 		}
 		err = errors.Join(err, f.replace(r.Playlist(), text))
 	}
-	if f.indexed = kept.Empty(); err != nil {
-		return err
-	}
-	return errors.Join(f.writeIndex(), f.syncPath(f.path))
+	f.indexed = false
+	return errors.Join(err, f.syncPath(f.path))
 }
+
+// isUnused reports whether the rendition has never had a segment.
+func (p storedPlaylist) isUnused() bool { return len(p.segments) == 0 && p.expired == expired{} }
 
 // withoutOldest leaves out each rendition's first segments for as long as they are old, and no newer one depends on them.
 func (r *Recording) withoutOldest(before time.Time) *Recording {
-	var kept [hls.Renditions][]stored
-	for rendition := range hls.Renditions {
-		segments := r.segments(rendition)
-		kept[rendition] = fromKeyframe(segments, r.firstYoung(segments, before))
+	playlists := r.playlists
+	for rendition := range playlists {
+		p := &playlists[rendition]
+		all := p.segments
+		p.segments = fromKeyframe(all, r.firstYoung(all, before))
+		for i := range len(all) - len(p.segments) {
+			if p.expired.segments++; i+1 == len(all) || !all[i+1].follows(all[i]) {
+				p.expired.breaks++
+			}
+		}
 	}
-	rest := &Recording{folder: r.folder, takes: takesOf(kept)}
-	if !rest.Empty() {
-		rest.takes[0].trimmed = true
-	}
-	return rest
+	return newRecording(r.folder, playlists, r.absent)
 }
 
 // firstYoung returns the index of the first segment that was not written before a time, or -1.
@@ -236,28 +250,28 @@ func (r *Recording) firstYoung(segments []stored, before time.Time) int {
 	return first
 }
 
-// expiredBefore returns all that will have gone of a rendition once only a part of the recording is kept.
-func (r *Recording) expiredBefore(kept *Recording, rendition hls.Rendition) expired {
-	gone, segments := r.expired[rendition], r.segments(rendition)
-	for i := range len(segments) - len(kept.segments(rendition)) {
-		if gone.segments++; i+1 == len(segments) || !segments[i+1].follows(segments[i]) {
-			gone.breaks++
+// keepNumbers has what is left of the recording go on with the numbers of its replay.
+func (r *Recording) keepNumbers(kept *Recording) {
+	for rendition := range hls.Renditions {
+		if p := &kept.playlists[rendition]; !p.isUnused() {
+			p.expired.entries, p.expired.takes = r.NumberingOf(kept, rendition)
 		}
 	}
-	gone.entries, gone.takes = r.NumberingOf(kept, rendition)
-	return gone
 }
 
 // NumberingOf returns the media and discontinuity sequence numbers at which a later part of the recording begins. No deletion changes them.
 func (r *Recording) NumberingOf(rest *Recording, rendition hls.Rendition) (entries, takes int64) {
-	skipped := len(r.Playlist(rendition, true).Entries) - len(rest.Playlist(rendition, true).Entries)
-	return r.expired[rendition].entries + int64(skipped), r.expiredTakes() + int64(len(r.takes)-len(rest.takes))
+	skipped := 0
+	if rest != r {
+		skipped = len(r.Playlist(rendition, true).Entries) - len(rest.Playlist(rendition, true).Entries)
+	}
+	return r.playlists[rendition].expired.entries + int64(skipped), r.expiredTakes() + int64(len(r.takes)-len(rest.takes))
 }
 
 // expiredTakes is the same for all renditions, also for one that began after they had gone.
 func (r *Recording) expiredTakes() (takes int64) {
-	for _, gone := range r.expired {
-		takes = max(takes, gone.takes)
+	for _, playlist := range r.playlists {
+		takes = max(takes, playlist.expired.takes)
 	}
 	return takes
 }

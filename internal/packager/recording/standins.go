@@ -17,8 +17,8 @@ var standIns = [media.MaxLayers][]hls.Rendition{{1, 2}, {0, 2}, {1, 0}}
 //
 // Unlike an export, it never goes back to an earlier keyframe, because a playlist that grows may not change what it has listed.
 func (t *take) pictures(layer hls.Rendition, growing bool) (segments []stored) {
-	last := stored{end: t.start}
-	if first := t.nextOf(layer, last).start; t.fillFrom(first) == first {
+	segments, last := slices.Grow(segments, len(t.segments[layer])), stored{end: t.start}
+	if first := t.nextOf(layer, last).start; t.trimmed && t.fillFrom(first) == first {
 		last.end = first // no stand-in may take the number of a segment that retention has deleted
 	}
 	for lastLayer := layer; ; {

@@ -1,0 +1,48 @@
+package recording
+
+import (
+	"maps"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+)
+
+// keepParsedFor is how long a recording that is neither written nor read stays in memory.
+const keepParsedFor = 10 * time.Minute
+
+// sharedReader is the one reader of a stream's folder that its writer and all requests use.
+type sharedReader struct {
+	*reader
+	usedAt time.Time
+}
+
+// readerOf must be called with the recorder's lock.
+func (r *Recorder) readerOf(id media.StreamID) *reader {
+	maps.DeleteFunc(r.readers, func(id media.StreamID, shared sharedReader) bool {
+		return time.Since(shared.usedAt) > keepParsedFor && r.queues[id] == nil
+	})
+	shared := r.readers[id].reader
+	if shared == nil {
+		shared = &reader{folder: folderOf(r.dir.path, id)}
+	}
+	r.readers[id] = sharedReader{shared, time.Now()}
+	return shared
+}
+
+// Read returns a stream's recording as it was at one moment, never in the middle of a sweep. It waits for the disk.
+func (r *Recorder) Read(id media.StreamID) (*Recording, error) {
+	if folder := folderOf(r.dir.path, id); isAbsent(folder, ".") { // a name that a viewer makes up must cost no memory
+		return &Recording{folder: folder}, r.CheckDisk()
+	}
+	r.mu.Lock()
+	shared := r.readerOf(id)
+	r.mu.Unlock()
+	return shared.read()
+}
+
+// CheckDisk returns an error if the directory's disk is not mounted, so that a file which is not found may still exist. It waits for the disk.
+func (r *Recorder) CheckDisk() error {
+	r.dir.mu.Lock()
+	defer r.dir.mu.Unlock()
+	return r.dir.checkMounted()
+}
