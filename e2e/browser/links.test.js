@@ -56,5 +56,8 @@ if (process.env.LINKS) {
     assert.ok(changes.length <= 2 && changes.every(({ height }) => height < 540), 'it tried a layer and gave it up');
     assert.ok(changes.every(({ height }) => height >= changes[0].height), 'it went down a layer');
     assert.ok(gap < 1000, 'it froze');
+    await t.test('it settles within 5 s', { todo: 'some runs take longer: see journal/bugs/slow-rise-to-a-snug-layer.md' }, () => {
+      assert.ok(changes.every(({ at }) => at < 5000) && changes.at(-1)?.height === LAYERS[1].height, 'it settled late');
+    });
   });
 }

@@ -32,7 +32,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
-- [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
@@ -43,6 +42,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
+- [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)
 - [A path that narrows for a second leaves a few viewers dark for over 3 s](brief-narrowing-darkens.md)

@@ -58,7 +58,7 @@ func (t *trial) rebuttal(v *record.Viewer, session int, r record.Refusal) string
 			if !slices.ContainsFunc(slices.Collect(maps.Keys(t.holdings.admissions)), func(edge string) bool { return t.admittingAt(edge, d.lately()) }) {
 				return "no edge admitted viewers at its declared rate"
 			}
-			if d.To > t.turnOf(v.Sessions[session]) {
+			if d.To > t.turnOf(v.Sessions[session], d.To) {
 				return "the queue that it had met could have been served by then"
 			}
 		case "busy":
@@ -91,13 +91,13 @@ func (t *trial) heldByBadViewers(span record.Span) (seats int64) {
 	return seats
 }
 
-// turnOf returns the last moment at which a search may hear "queued". By then one edge, at its declared rate, could have admitted
+// turnOf returns until when a search may hear "queued", as of a moment. By then one edge, at its declared rate, could have admitted
 // all who were asking when it first heard so, and it has come back from the longest wait that a door asks for.
-func (t *trial) turnOf(s record.Session) record.Millis {
+func (t *trial) turnOf(s record.Session, at record.Millis) record.Millis {
 	const longestWait = 6 * record.Second * 5 / 4
 	first := s.Refusals[slices.IndexFunc(s.Refusals, func(r record.Refusal) bool { return r.Reason == queued })].From
 	for _, r := range s.Refusals {
-		if r.Reason != queued { // the queue did not move meanwhile
+		if r.Reason != queued && r.From < at { // the queue did not move meanwhile
 			first = max(first, r.To+longestWait)
 		}
 	}

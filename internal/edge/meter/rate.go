@@ -12,12 +12,15 @@ const (
 	rateMemory = 4 * media.Second
 	// pauseAfter is the longest gap that counts in full, unless the one before was long too.
 	pauseAfter = media.Second / 4
+	// keyframeSwing is the share by which its second keyframe may move the rate of a new track. Later ones move it less.
+	keyframeSwing = 0.2
 )
 
 // Traffic measures what a track carries. One goroutine adds frames, and any may read the figures. The zero value is ready.
 type Traffic struct {
 	rate, packetRate atomic.Int64
 	rise             riseMeter
+	group            groupMeter
 
 	interval            media.Position // between the last two frames, as counted
 	bits, packets, span float64        // decaying sums; span is in seconds
@@ -25,6 +28,15 @@ type Traffic struct {
 
 // Rate returns the recent payload rate in bit/s.
 func (t *Traffic) Rate() int { return int(t.rate.Load()) }
+
+// SteadyRate is Rate without the swing that each keyframe gives it. It is the rate of the last whole group, for as long as Rate stays near that.
+func (t *Traffic) SteadyRate() int {
+	rate, whole := t.rate.Load(), t.group.rate.Load()
+	if max(rate-whole, whole-rate) <= int64(keyframeSwing*float64(whole)) {
+		return int(whole)
+	}
+	return int(rate)
+}
 
 // PacketRate returns the recent packets a second.
 func (t *Traffic) PacketRate() int { return int(t.packetRate.Load()) }
@@ -39,6 +51,7 @@ func (t *Traffic) Measure(f *media.Frame, gap media.Position) {
 	if !f.Key {
 		t.rise.add(f.Size(), t.interval, t.Rate())
 	}
+	t.group.add(f, t.interval)
 	keep := 1 - float64(t.interval)/float64(rateMemory)
 	t.bits = t.bits*keep + float64(8*f.Size())
 	t.packets = t.packets*keep + float64(len(f.Payloads))
