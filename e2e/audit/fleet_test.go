@@ -27,6 +27,7 @@ var (
 	audience  = flag.Int("viewers", 100, "viewers in each fleet of thin streams; three times as many come and go")
 	binary    = flag.String("binary", "", "the spillway program; by default it is built")
 	buffer    = flag.Int("buffer", 4<<20, "bytes of receive buffer for each client; 0 is the kernel's default, which a late reader overflows")
+	untimed   = flag.Bool("untimed", false, "fail only on frames that are damaged or out of order, which no slow machine excuses")
 	recordDir = flag.String("record", "", "a directory for every packet, request and fault")
 )
 

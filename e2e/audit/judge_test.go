@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -49,6 +50,9 @@ func (j *judge) measure(name string, value time.Duration) {
 	j.figures[name] = append(j.figures[name], value)
 }
 
+// aboutFrames matches the findings that do not depend on any clock.
+var aboutFrames = regexp.MustCompile(`^(P1|P2|wrong stream)`)
+
 func (j *judge) report(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(j.figures)) {
 		values := slices.Sorted(slices.Values(j.figures[name]))
@@ -58,7 +62,9 @@ func (j *judge) report(t *testing.T) {
 	t.Log(j.counts)
 	for _, promise := range slices.Sorted(maps.Keys(j.findings)) {
 		details := j.findings[promise]
-		t.Errorf("%s: %d times", promise, len(details))
+		if t.Logf("%s: %d times", promise, len(details)); !*untimed || aboutFrames.MatchString(promise) {
+			t.Fail()
+		}
 		for i := 0; i < len(details); i += len(details)/4 + 1 {
 			t.Log("    ", details[i])
 		}

@@ -10,4 +10,4 @@ Found by: a model reviewer, on the checks
 
 **Cause.** The standby may be showing pictures that viewers have seen, so the takeover skips 2.5 s and then waits for a keyframe ([trail.md](../trail.md)). No fix was tried: a shorter default repeats pictures of any encoder that is later than it.
 
-**Test.** `TestKnownIssues/a-takeover-skips-the-default-trail` is expected to fail. The schedules `default-trail-*` and the scenario `faults/standby-default-trail` must pass, and allow a takeover 5.5 s.
+**Test.** `TestKnownIssues/a-takeover-skips-the-default-trail` is expected to fail. So is the scenario `faults/standby-default-trail`, whose one run broke P6 144 times, with gaps of up to 4.6 s. The schedules `default-trail-*` must pass, and only `default-trail-takeover` allows for the trail.

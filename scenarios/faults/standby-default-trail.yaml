@@ -1,5 +1,6 @@
 about: >
-  The faults of faults/standby, with senders that state no trail. Each takeover skips the default of 2.5 s.
+  The faults of faults/standby, with senders that state no trail. Each takeover skips the default of 2.5 s,
+  so this fails P6, which is a known issue.
 duration: 56s
 viewers: 60
 fleet: {origins: 2, relays: 2, edges: 2}
@@ -28,4 +29,4 @@ faults:
   - {at: 10s, do: pause-sender, for: 5s}
   - {at: 27s, do: restart-sender, for: 5s}
   - {at: 45s, do: kill, target: origin-1}
-thresholds: {clean: none, bitrate: 50%, moves: 0, witness_gap_max: 5.5s}
+thresholds: {clean: none, bitrate: 50%, moves: 0, witness_gap_max: 3s}
