@@ -94,6 +94,7 @@ func (w *world) reasonsCover(v *watcher, wait span, due time.Duration, counts fu
 		} else {
 			return true // it has not asked again, and no other offer was under way
 		}
+		due = max(due, s.at+startWithin)
 	}
 	last := span{due - startWithin, due}
 	return wait.to <= due || due > first && (w.feedFailedIn(last) || w.knewItsEdgeFailedIn(v, last))

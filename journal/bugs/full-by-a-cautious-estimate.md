@@ -24,3 +24,6 @@ The lab accepts that while 20 viewers are asking, and would not for a smaller qu
 
 **Also seen.** Three of the 60 seeds fail for other causes, before any `full`. In two the video freezes for over 3 s: once the path overflows with under 50 viewers, too few to measure it, and once the edge paces itself to a tenth of its path for 2 s.
 In the third, two viewers hear `queued` while the overflowing path holds up the grants.
+
+At 7a6992aa, seeds 44 and 80 of `overstated-crowd` had a false `full`, and 17 a false `queued`. They were never traced. Seeds 1 to 84 all passed with 8841dd11 and layers chosen by whole groups, so there is no failing seed to expect.
+Seed 2 had a late start or a gap of over 3 s in two earlier builds, which is [the overstated path](overstated-path.md).

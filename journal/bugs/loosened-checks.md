@@ -6,7 +6,7 @@ State: partly fixed
 
 Found by: audit.md, strict-judge.md, steady-tests.md and fault-campaign.md
 
-Each check has its first limit again. Two of them still fail, and are expected failures. None breaks a numbered promise. No fix was tried for that of the path's estimator.
+Each check has its first limit again. Three of them still fail, and are expected failures. None breaks a numbered promise. No fix was tried for that of the path's estimator.
 
 ## Open
 
@@ -14,6 +14,7 @@ Each check has its first limit again. Two of them still fail, and are expected f
 |---|---|---|---|
 | A crowd of three times the audience, and then no feedback, sets a limit | It sets none, as keyframes had shown the path to carry six times the load. With no keyframes to show that, it sets one 29% below the earlier load, which the check forbids too | `TestSilenceSetsALimitAfterASmallerCrowdToo` | The same with 5 times (it was 100) |
 | Large first keyframes leave in 75 ms | Those of four streams take 87 ms. A pace of 2.9 times the layers meets it, and overflows two links of `TestNeitherStartsNorKeyframesOverflowAQueue`, as [3 had](../warm-heap.md) | `TestFirstKeyframesLeaveWithin75Milliseconds` | 90 ms |
+| A core that loses a third has lowered 460 of 850 viewers for the next keyframe | It has lowered 444 | `TestACoreThatLosesAThirdLowersEnoughViewersForTheNextKeyframe` | 400 |
 
 ## Fixed
 
@@ -40,3 +41,36 @@ Two were left as they are. `TestNewcomersGetLessOfAPathThatHasLatelyOverflowed` 
 In 40 seeds of `medley`, its estimate never put over half a core on a second that was measured at half or less.
 
 **Cost.** A scenario with `random` and more viewers than seats draws other faults from the same seed.
+
+## The review of the checks of f187c207
+
+A model reviewer listed 26 checks that were weakened between 0f49a61 and f187c207. A model reader who had written none of those changes checked each. Names without a package are schedules or known issues of `internal/sim`.
+
+| Row | The change | Verdict | What was run |
+|---|---|---|---|
+| 1 | Takeover tests wait until no permit is open | Restored beside them. `TestOnlyAFailedOriginsOpenPermitDelaysAStandby` strikes at any moment, and allows the lapse only if an origin fails with its permit open. With 3 s for all, it is [an expected failure](open-permit-stops-requests.md). The random test now waits only for an encoder that must be asked | 100 seeds of each form, and the random test's full seeds |
+| 2 | `twin-leaves` got a third origin | Restored beside it, as [an expected failure](no-majority-no-keyframe.md) | 5 seeds of 12 fail |
+| 3 | Senders state `trail=0` | Restored beside them. Four schedules keep their limits on the default. A stock standby's takeover does not, and is [an expected failure](takeover-skips-the-default-trail.md). The runbook's test keeps 5.5 s, and the audit's standby keeps `trail=0` | 12 seeds or more of each; 9 of 20 takeovers fail 3 s, and none 5.5 s. `faults/standby-default-trail` fails P6 |
+| 4 | The rush had one order of events | Restored and [fixed](mover-queued-at-a-very-slow-edge.md) earlier. Confirmed: the test has the first limits and load, and no expected failure is left | 2,000 orders pass |
+| 5 | `scale/event` got a stated path | Restored beside it, as `scale/event-default-path`. It has not run at a size that [showed the bug](loss-burst-stops-migrations.md) | One run of 500 viewers passes |
+| 6 | The event was made smaller until it passed | Not right to give as a plain figure. The README now says that it passed once, and could fail | Nothing, since it needs a cluster |
+| 7 | An alert in a handshake counts as a reason | Right for P4, as the judge requires that the lab itself struck that edge. That the viewer gets no video is now [an expected failure](edge-dies-in-a-handshake.md) | 40 seeds of 40 show it |
+| 8 | `packet-loss` was believed after any loss | Tightened: the link must have lost a repair during that very gap. The limit of 1 s is an expected failure, `a-mobile-viewer-runs-late` | The 20 seeds of `mobile-links` pass |
+| 9 | A known issue hid other failures | [Fixed](expected-failures-hid-worse.md) | Four seeds of each such schedule |
+| 10 | `measuring` was believed for 10 s | Restored, in the simulation and the lab, and so is [the deleted expected failure](snug-link.md). The lab still believes it during a rush, as it does `full` | 89 to 132 of 360 viewers are refused, in 4 seeds of 4 |
+| 11 | `busy` was believed near any fault, and one refusal excused any wait | Tightened. It needs reservations at the edges that have room, or a door that was itself held up. A refusal puts the limit off only until 3 s after the next offer, and excuses a failover only if no edge had room. In the lab, bad viewers explain three seats each | All seeds. That showed three bugs: [at 600 ms](join-across-600-ms.md), [in a rush](rush-during-a-fault.md) and [after a cut](mended-edge-is-still-shunned.md) |
+| 12 | `queued` needed one admission, and had no bound | Tightened. The audit asks for the declared rate. The lab and the simulation allow only the time that those ahead take at that rate. The declared rate itself stays, since it is what the manual promises | All seeds. The audit's test had no false reason in 21 runs under load; in one, a request timed out |
+| 13 | The audit looks at a gap's first second | Right for a sender that cannot be asked, whose freeze is [a bug with its own test](movers-without-names.md). Restored for any other. A later fault also no longer lengthens the wait for a keyframe | 20 short runs; none has such a freeze |
+| 14 | A paused edge's viewers got 430 ms more | The first limit stands beside it for audio, as [an expected failure](paused-edge-costs-more-audio.md). The allowance applies only to a viewer who migrates from a paused edge, and video's has the same cause | 10 seeds of 10 fail 500 ms |
+| 15 | `FuzzOneBadPacket` skipped a PPS | Restored earlier: it now allows only that no frame follows. That cost had no known issue, and has one now | With `-fuzz`, it finds the same stop for an SPS in 8 s |
+| 16 | A schedule lost 13% of its viewers | Restored | 30 seeds pass |
+| 17 | `one-layer-core-slows` became an expected failure | Confirmed: the check is unchanged, and the three seeds had passed by luck. Its first seeds must now pass every other check | 5 seeds of 10 fail, in that way alone |
+| 18 | A lost zone's test passes over one late start | Confirmed: the schedule bounds that start itself. Late starts at that distance are now [an expected failure](join-across-600-ms.md) too | 10 seeds; one has a late start |
+| 19 | Chromium's 5 s were removed | Restored as a part that is reported and fails no run. The bug is [partly fixed](slow-rise-to-a-snug-layer.md) | One run rose in 3.1 s; 300 viewers in the rig |
+| 20 | Four expected failures check a stand-in | Right for the lapse of consent, which applies RFC 7675's rule to the wire, and for the waking edge, whose overflow causes the false reason. The other two show bugs of their own. Only the scenarios `scale/event-default-path` and `tournament` can show the bugs that they stood for | 10 seeds of each |
+| 21 | Schedules switched P4 to P6 off | Restored. `migrate-twice-in-a-group` bounds every gap, and `migrate-in-pairs` keeps its stock clients. The other three leave out only the stock clients, whose backups or links they take away | 30 seeds or more of each pass |
+| 22 | An expected failure was deleted | Restored, with [its known issue](unchecked-sender-is-seldom-asked.md) | It fails as before |
+| 23 | Audio lost at moves was not judged | Leaving it out of `audio_lost` was right, since a shorter gap scored worse. Each threshold on a gap in the video now holds for the audio too | `faults/upgrade` passes, with 199 ms of 1 s |
+| 24 | A migration during cut calls is not needless | Right. An edge that cannot renew its leases must stop, or two edges would use one SRTP index. Only a migration from that edge is excused, and P6 holds its gap | `TestOnlyAMigrationIsNeededWhenAnEdgesCallsAreCut` |
+| 25 | Viewers resume TLS; `processor-2x` ran smaller | Resuming is right, as browsers do it. `processor-2x` still has 440 viewers in its file, so the smaller runs are no pass of it | Read only |
+| 26 | Five smaller limits | Restored: 0.2 s of watch time, 2 s for the window, and 40 edges for 12 s. The 460 lowered viewers are an expected failure, above. The lone viewer keeps 5 s, which is P5's own limit | The three pass, the first in 60 runs. The lone viewer takes 4.62 s in one seed |

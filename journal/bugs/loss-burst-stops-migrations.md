@@ -10,3 +10,5 @@ A migration may book only what an unstated path has been proved to carry, and th
 **Test.** `TestKnownIssues/an-unproven-path-refuses-migrations` gets the same refusal from a backup that has never carried so many viewers. Loss alone did not bring it about in the simulation, with 200 viewers at 5 and 10%.
 
 Six simulated runs did not show it. They had 130 to 180 viewers on two edges, of whom three quarters lost 2 to 6% of their packets at random for 8 s. The real runs also had bursts of loss, keyframe requests and busy cores.
+
+`scale/event-default-path` has the event's faults without `edge_rate`, on one machine. Its one run had 500 viewers on four cores, and passed with no viewer asking again. That is under a third of the sessions that the paused edge had in the smaller failed run, so it does not show that the bug is gone.

@@ -17,3 +17,6 @@ Found by: a model tester (leads)
 **Tests.** `TestNoPictureGoesOutWithThePPSOfADroppedFrame`, and `FuzzOneBadPacket`, which no longer skips the case.
 
 **Review.** A model reviewer who did not write the change found `FuzzOneBadPacket` stricter than before. Its one early return covers only inputs that it used to skip.
+
+A second reader ran it with `-fuzz`, and it failed after 8 s. The packet `'000\xd9 A\x050\x00\x00\x01%000`, in place 1 and with the sets sent once, is a well-formed SPS and a keyframe's slice. No frame follows it.
+That is the cost above, for an SPS. No wrong frame went out. The test was left as it is, and the cost is now a known issue.
