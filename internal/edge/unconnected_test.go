@@ -11,6 +11,7 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/rtc/sdp"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
@@ -71,6 +72,22 @@ func TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem(t *testing.T) {
 			t.Errorf("%+v: %d were let in, on %d seats", c, seated, r.roster.len())
 		}
 	}
+}
+
+func TestAMoverGetsAProvisionalGrantOnlyIfNoOtherEdgeHasRoom(t *testing.T) {
+	virtual.Test(t, func(t *testing.T) {
+		r, offer := newStillRig(t, 1)
+		testkit.Must(offer())
+		r.reservations.stalledAt.Store(int64(mono.Now()))
+		mover := request(dial.NewLocal(identity).Offer([]dial.Line{h264Line})+"a="+sdp.AsksAgain+"\r\n", "game")
+		mover.Moved = true
+		for _, elsewhere := range []int{5, 0} {
+			r.SetMoverRoomElsewhere(elsewhere)
+			if _, err := r.Watch(mover); (err == nil) != (elsewhere == 0) {
+				t.Errorf("with room for %d elsewhere, it gets %v", elsewhere, err)
+			}
+		}
+	})
 }
 
 func TestOffersWithoutASeatAreBounded(t *testing.T) {

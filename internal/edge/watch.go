@@ -36,7 +36,9 @@ func (e *Edge) Watch(request signal.WatchRequest) (grant signal.Grant, err error
 	}
 	grant, err = e.admit(request, reserving)
 	blocked := errors.Is(err, errReserved) || errors.Is(err, errPathBooked)
-	if blocked && needsNone {
+	// Overdue reservations may only be those of distant viewers. One who is failing over has no time to find that out, if it can have a sure seat.
+	sureElsewhere := request.Moved && errors.Is(err, errReserved) && e.seekers.room.Load() > 0
+	if blocked && needsNone && !sureElsewhere {
 		return e.admit(request, provisional)
 	}
 	if !newcomer || e.places(err) == 0 {
