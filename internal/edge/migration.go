@@ -76,10 +76,9 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	if v == nil || v.migration.viewing == nil {
 		return
 	}
-	// Backups add a fifth to a join. While viewers who are failing over wait for the processor, those who can ask again go without.
+	// Backups add a fifth to a join. While viewers who are failing over wait for the processor, those who can ask again get theirs later.
 	if v.client.overlaps && v.demand.moved && e.joinsWait(mono.Now()) {
-		v.migration.viewing = nil
-		return
+		v.migration.cover.Postpone()
 	}
 	viewing := v.migration.viewing
 	d := backup.Description{Session: grant.Session, Local: v.session.Local().Credentials, Remote: viewing.Offer.Remote}

@@ -14,7 +14,7 @@ import (
 
 // These schedules bring about the known issues in which backups do not keep a session alive.
 func init() {
-	addKnownIssue("a-busy-edge-gives-no-backups", edgeDiesAfterABusyFailover, `asked again`)
+	schedules["death-after-a-busy-failover"] = schedule{edgeDiesAfterABusyFailover, 10}
 	addKnownIssue("a-passive-client-connects-too-soon", edgeDiesAsAPassiveClientConnects, `neither video nor word`)
 	addKnownIssue("an-aborted-handshake-brings-no-video", stockClientLosesItsHandshake, `was told of the failure, but has no video`)
 	addKnownIssue("consent-lapses-at-an-interim-edge", selectedEdgeStaysAway, `no consent check was answered`)

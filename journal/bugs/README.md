@@ -6,7 +6,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
-- [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
@@ -49,6 +48,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
 - [One burst of loss in its handshake made a browser leave a healthy edge](burst-in-a-browsers-handshake.md)
 - [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
+- [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
 - [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
@@ -101,6 +101,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)
 - [A state disk that was read-only stopped a start, and one that was gone took writes](state-disk-is-read-only-or-gone.md)
 - [Giving an origin a state directory dropped its unsent webhooks](state-dir-drops-stored-webhooks.md)

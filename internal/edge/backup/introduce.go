@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -32,6 +33,12 @@ func (p *peer) introduce(b *introduction) {
 	p.begun = append(p.begun, b)
 }
 
+// postponedBy outlasts the rush of a failover. The sessions are then spread over as long again.
+const postponedBy = 3 * time.Second
+
+// Postpone has Introduce only list the session's backups. They are called some seconds later, like any that has been away.
+func (c *Cover) Postpone() { c.leases.postponed = true }
+
 // Introduce chooses a new session's backups, and returns their names and candidates for the answer.
 // One that replaces another session of this edge gets the same. It waits for a round trip to them. Any goroutine but a shard may call it.
 func (c *Cover) Introduce(description Description, viewing *Viewing, replaced string) (names []string, candidates [][]transport.Candidate) {
@@ -52,7 +59,7 @@ func (c *Cover) Introduce(description Description, viewing *Viewing, replaced st
 	if old := s.sessions[replaced]; old != nil {
 		chosen = old.sameBackups(s.clock.look(), chosen)
 	}
-	if stock && len(chosen) == 0 {
+	if (stock || c.leases.postponed) && len(chosen) == 0 {
 		chosen = s.awaitedEdge(s.clock.look())
 	}
 	return c.introduce(nil, &description, chosen, Lineup{Stock: stock, Follows: knownToFollow(&description, &viewing.Offer)})
@@ -147,7 +154,12 @@ func (c *Cover) introduce(earlier *session, d *Description, chosen []*peer, l Li
 	sent, done := make([]*introduction, len(chosen)), make(chan struct{}, len(chosen))
 	for i, p := range chosen {
 		sent[i] = &introduction{Introduction: Introduction{Description: d}, session: owned, place: i + 1, done: done}
-		if !p.mayBackUp(mono.Now()) {
+		postponed := c.leases.postponed && earlier == nil
+		if postponed {
+			owned.recalls[i+1].dueAt = mono.Now().Add(postponedBy + rand.N(postponedBy))
+			s.choice.sweepAt = min(s.choice.sweepAt, owned.recalls[i+1].dueAt)
+		}
+		if postponed || !p.mayBackUp(mono.Now()) {
 			sent[i].refused = true
 			done <- struct{}{}
 		} else if p.introduce(sent[i]); l.Stock {

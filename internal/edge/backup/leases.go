@@ -29,6 +29,7 @@ type leases struct {
 	keyed      [lease.MaxBackups]*bond // the latest whose backup is known to have the session's secrets
 	succession Packed[Succession]      // the budget's latest
 	withheld   bool                    // it is to be in no pact, although its backups stand by
+	postponed  bool                    // see Cover.Postpone
 	covered    bool                    // a backup could take over
 
 	askedAt mono.Time

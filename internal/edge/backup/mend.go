@@ -27,6 +27,9 @@ func (s *Service) mend(now mono.Time, owned *session) {
 	l := owned.lineup.Load()
 	for _, i := range l.others() {
 		p, tries := l.peers[i], &owned.recalls[i]
+		if tries.pause == 0 && now < tries.dueAt { // its first call has been postponed
+			s.choice.sweepAt = min(s.choice.sweepAt, tries.dueAt)
+		}
 		if p.need(); l.Places[i].Process == p.process || owned.introducing > 0 || now < tries.dueAt || !p.mayBackUp(now) {
 			continue
 		}
