@@ -16,6 +16,20 @@ func init() {
 
 	schedules["default-trail-takeover"] = schedule{allowingTheTrail(stockStandbyTakesOver), 20}
 	addKnownIssue("a-takeover-skips-the-default-trail", withDefaultTrail(stockStandbyTakesOver), `a gap over 3s`)
+	addKnownIssue("a-drain-skips-the-default-trail", withDefaultTrail(loneSendersOriginDrains), `a gap over 3s`)
+	schedules["lone-senders-origin-drains"] = schedule{loneSendersOriginDrains, 5}
+}
+
+// loneSendersOriginDrains has a stream's only sender publish again at another origin. Like a stock encoder, it gives no resume=.
+func loneSendersOriginDrains(w *world) {
+	w.startMigrating(2, func(l *layout) { l.origins, l.deaf, l.senderQuery = 2, true, "?origin=origin-1" })
+	crowd, began := w.seatMixed(4), now()
+	w.drain(w.origins[0])
+	w.sender.leave()
+	time.Sleep(300 * time.Millisecond)
+	w.sender = w.publish("?origin=origin-2")
+	time.Sleep(2 * resumeWithin)
+	w.keepPicture(crowd, since(began), longestStall)
 }
 
 // stockStandbyTakesOver has the first of two encoders fail, or its origin. Both ignore keyframe requests.

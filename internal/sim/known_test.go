@@ -65,6 +65,7 @@ var sideEffects = map[string]string{
 	"collapse-requests":                      longGap + "|" + lateStart,
 	"edges-fail-in-pairs":                    longGap,
 	"no-majority-no-keyframe":                longGap,
+	"a-drain-skips-the-default-trail":        longGap,
 	"a-takeover-skips-the-default-trail":     longGap,
 	"narrows-shallow":                        `a gap over 1s`,
 	"squeeze-bits":                           refusedMove,
