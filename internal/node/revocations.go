@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 
 	"spillway.example/spillway/internal/base/statefile"
 	"spillway.example/spillway/internal/control/revocation"
@@ -59,7 +61,19 @@ func (n *Node) openRevocations() error {
 
 func (n *Node) followRevocations() error {
 	n.runUntilClosed(n.revocations.Run)
-	n.runUntilClosed(n.revocations.KeepRoll)
+	ctx, cancel := context.WithCancel(context.Background())
+	kept := make(chan struct{})
+	go func() {
+		defer close(kept)
+		n.revocations.KeepRoll(ctx)
+	}()
+	n.onClose(func() {
+		cancel()
+		select {
+		case <-kept:
+		case <-time.After(time.Second): // the disk may hang
+		}
+	})
 	return nil
 }
 

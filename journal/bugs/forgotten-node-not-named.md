@@ -1,6 +1,6 @@
 # A cut-off node that the fleet has forgotten is not named
 
-Ids: what remains of state-4 and state-5 of f187c207
+Ids: what remains of state-4 and state-5 of f187c207; claim-4 of 4aca3fe0
 
 State: partly fixed
 
@@ -11,7 +11,7 @@ The reverse also holds: a node without `--state-dir` that has met no other since
 
 **Cause.** Members are remembered only in memory, and for an hour. A node without a disk or a peer cannot tell a fleet with revocations from one without.
 
-**Fix.** Each voter keeps a `Roll` of the members on disk, and names those that gossip has forgotten in its reply to a change. A drain strikes a node off. Putting the roll into gossip's `Missed` was rejected: after a restart with fewer nodes, ends of streams and look-ups would have waited for the missing ones.
+**Fix.** Each voter keeps a `Roll` of the members on disk, and names those that gossip has forgotten in its reply to a change. A drain strikes a node off. A model tester of this fix found drained nodes named after the whole fleet had stopped together, so a voter also writes the roll as it stops. Putting the roll into gossip's `Missed` was rejected: after a restart with fewer nodes, ends of streams and look-ups would have waited for the missing ones.
 
 **Cost.** `revoke` names a node that died without a drain for a week, where it was an hour.
 

@@ -82,10 +82,9 @@ func (r *Roll) call(now time.Time, view *fleet.View) {
 // KeepRoll keeps a voter's Roll up to date and on disk, until the context ends.
 func (s *Service) KeepRoll(ctx context.Context) {
 	r := s.config.Roll
-	for stored := r.current(); ; {
+	for stored := r.current(); ctx.Err() == nil; {
 		select {
-		case <-ctx.Done():
-			return
+		case <-ctx.Done(): // once more, since the rest of the fleet may be stopping too
 		case <-time.After(followInterval):
 		}
 		if s.config.Voters().Self() < 0 {

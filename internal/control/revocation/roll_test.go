@@ -1,11 +1,15 @@
 package revocation
 
 import (
+	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/fleet"
 )
 
@@ -32,4 +36,20 @@ func TestTheRollKeepsOnlyTheLatestOfManyLostNodes(t *testing.T) {
 	if lost := r.lost(new(fleet.View)); len(lost) != maxLost || !slices.Contains(lost, "latest") {
 		t.Errorf("the lost are %v", lost)
 	}
+}
+
+func TestAVoterThatStopsWithTheFleetStoresWhoWasDrained(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path, stopAt := filepath.Join(t.TempDir(), "members.json"), time.Now().Add(followInterval*3/2)
+		s := &Service{config: Config{Roll: testkit.Must(OpenRoll(path)), Voters: func() fleet.Voters { return fleet.Voters{{Self: true}} }}}
+		s.config.Members = func() *fleet.View {
+			return &fleet.View{Alive: []fleet.Member{{Name: "drained", Drained: !time.Now().Before(stopAt)}, {Name: "running"}}}
+		}
+		ctx, cancel := context.WithDeadline(t.Context(), stopAt)
+		defer cancel()
+		s.KeepRoll(ctx)
+		if lost := testkit.Must(OpenRoll(path)).lost(new(fleet.View)); !slices.Equal(lost, []string{"running"}) {
+			t.Errorf("the next start has %v", lost)
+		}
+	})
 }
