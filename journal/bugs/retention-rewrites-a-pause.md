@@ -8,10 +8,13 @@ Found by: a model tester of recordings, HLS and the gateway (reel-3)
 
 **Cause.** The segment in which a track stops is written when the track returns, and retention goes by the time of writing. So it outlives its neighbours, and the other renditions were filled from its start.
 
-**The fix.** A layer's late segment, which no replay lists, no longer counts for where filling begins.
+**The fix.** Where a replay begins was worked out afresh from what was left of all renditions. A sweep now stores it in each playlist, after checking that the rest is listed just as before.
+That alone failed 5 of 60 random cases, in which all tracks paused at once. So the last seconds of a take leave the replay as soon as one rendition has nothing more to list there.
 
-**What is open.** The audio's segment is listed, so it still does. Ageing it by the end of its frames was not tried: after a pause of the whole sender, that would leave a take with a picture and no audio.
+**What is open.** A take can go on for over 10 s without any video. When its last picture expires, gaps or stills take the numbers of what has gone. One of 400 random cases still fails in that manner. Leaving such a take out would hide sound that is still retained.
 
-One entry of a paused layer can also change. If it returned a little after its stand-in's segment ended, its first picture is shown early, under a `cut-` name. It loses that name when the stand-in leaves the list. In the one run with hls.js, the error was not fatal, and the longest freeze was 0.3 s.
+**What was tried.** Leaving a layer's late segment out of the calculation mended only pauses of a layer.
 
-**Tests.** `TestRetentionChangesNoEntryWhereALayerHasPaused`. `TestRetentionChangesNoEntryWhereTheAudioHasPaused` and `TestRetentionKeepsTheEntryAtWhichALayerReturnedOutOfStep` are expected to fail.
+**The cost.** A replay can begin up to 10 s later than the files on disk. `export` has them all.
+
+**Tests.** `TestRetentionChangesNoEntryWhicheverTracksPause`, `TestRetentionChangesNoEntryWhereTheAudioHasPaused` and `TestRetentionKeepsTheEntryAtWhichALayerReturnedOutOfStep`. `TestRetentionChangesNoEntryWhereATakeEndsLongAfterItsVideo` is expected to fail.

@@ -72,6 +72,8 @@ type Segment struct {
 	Data        []byte     // nil until it is closed
 	// Idle is how much longer than usual its last sample lasts, because the next one came late.
 	Idle media.Position
+	// Paused says that its layer stood still for that time, and that another layer has more of its pictures.
+	Paused bool
 	// Ahead is how far its positions lie ahead of the time of day. It is zero while they are about right.
 	Ahead media.Position
 

@@ -54,6 +54,7 @@ func NewStream(closed func(*Segment)) *Stream {
 	s := &Stream{Lost: func(error) {}, heardAt: map[string]mono.Time{}}
 	stamp := func(segment *Segment) {
 		segment.Ahead = media.Position(s.ahead.Milliseconds()) * (media.Second / 1000)
+		segment.Paused = s.hasPausedIn(segment)
 		closed(segment)
 	}
 	for r := range Renditions {

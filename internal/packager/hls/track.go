@@ -26,6 +26,8 @@ type track struct {
 	cutter *cutter        // nil between two runs
 	newest media.Position // of its latest sample
 	keyAt  media.Position // of its latest keyframe
+	// interval is the time between its last two samples. It has not stood still since steadyFrom.
+	interval, steadyFrom media.Position
 	// skippedTo is the position of the latest frame that it could not take, while it waits for a keyframe. Otherwise it is zero.
 	skippedTo media.Position
 
@@ -39,6 +41,7 @@ func (t *track) add(publication media.Publication, source string, sample cmaf.Sa
 	if afterLoss {
 		t.finish()
 	}
+	t.noteInterval(sample.Position)
 	switch {
 	case t.cutter != nil:
 		t.cutter.add(sample)

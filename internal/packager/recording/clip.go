@@ -53,6 +53,9 @@ func (t *take) between(from, to time.Time) (kept take) {
 	}
 	kept.trimmed = t.trimmed && start == 0
 	for r := range hls.Renditions {
+		if t.listedFrom[r] >= start {
+			kept.listedFrom[r] = t.listedFrom[r]
+		}
 		kept.set(r, cutAt(beginAt(t.segments[r], r, start), end))
 	}
 	return kept

@@ -125,7 +125,7 @@ func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments [
 	picks := []func(take) []stored{func(t take) []stored { return cutAt(slices.Clone(t.bestPictures()), t.end) }}
 	if r.Has(audio) {
 		picks = append(picks, func(t take) []stored {
-			t.trimmed = false // a file has no numbers to keep
+			t.trimmed, t.listedFrom[audio] = false, 0 // a file has no numbers to keep
 			return t.sound(audio, false)
 		})
 	}

@@ -202,7 +202,7 @@ func (f *folder) store(segment *hls.Segment) error {
 		return errUnusable
 	}
 	s.take = f.takeOf(r, s)
-	s.late = f.comesLate(r, s)
+	s.late = segment.Paused || f.comesLate(r, s)
 	if err := f.createFiles(segment); err != nil {
 		return err
 	}

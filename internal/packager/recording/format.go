@@ -123,7 +123,8 @@ func (p storedPlaylist) extendedBy(text []byte) (storedPlaylist, error) {
 			}
 			p.size, p.lines = offset, number
 		} else if fields, ok := strings.CutPrefix(line, expiredTag); ok {
-			if _, err := fmt.Sscanf(fields, expiredFields, &p.expired.segments, &p.expired.breaks, &p.expired.entries, &p.expired.takes); err != nil {
+			e := &p.expired
+			if found, _ := fmt.Sscanf(fields, expiredFields+resumeFields, &e.segments, &e.breaks, &e.entries, &e.takes, &e.take, &e.from); found < strings.Count(expiredFields, "%") {
 				return p, fmt.Errorf("line %d is damaged", number)
 			}
 		} else if fields, ok := strings.CutPrefix(line, segmentTag); ok {

@@ -7,10 +7,8 @@ import (
 	"sort"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
 )
-
-// minLayerPause is the shortest time without a picture for which another layer stands in. Layers with a lower frame rate have shorter ones all the time.
-const minLayerPause = media.Second / 4
 
 // bestPictures returns the take's video, each stretch from the layer with the highest bitrate that has it.
 func (t *take) bestPictures() (best []stored) {
@@ -40,7 +38,7 @@ func fillPauses(own, other []stored) (merged []stored) {
 	fillUntil := func(keyframe media.Position) {
 		first := sort.Search(len(other), func(i int) bool { return other[i].framesEnd() > reached+media.SameInstant })
 		last := sort.Search(len(other), func(i int) bool { return other[i].start >= keyframe-media.SameInstant }) - 1
-		if first <= last && min(other[last].framesEnd(), keyframe)-max(other[first].start, reached) > minLayerPause {
+		if first <= last && min(other[last].framesEnd(), keyframe)-max(other[first].start, reached) > hls.MinLayerPause {
 			standIns := fromKeyframe(other[:last+1], first)
 			merged = cutAt(append(cutAt(merged, standIns[0].start), standIns...), keyframe)
 		}
@@ -49,7 +47,7 @@ func fillPauses(own, other []stored) (merged []stored) {
 		if s.independent {
 			fillUntil(s.start)
 		}
-		if merged = append(merged, s); s.independent || s.start-reached <= minLayerPause {
+		if merged = append(merged, s); s.independent || s.start-reached <= hls.MinLayerPause {
 			reached = s.framesEnd()
 		}
 	}

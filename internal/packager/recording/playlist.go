@@ -28,16 +28,9 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 		if growing && t.end-t.start < storedWithin {
 			break // a segment with an earlier start may still come
 		}
-		var segments []stored
-		switch {
-		case !rendition.IsVideo():
-			segments = t.sound(rendition, growing)
-		case t.picturesEnd() > 0:
-			segments = t.pictures(rendition, growing)
-		default:
-			if segments = r.stillsFor(i, ended); segments == nil && !ended {
-				return p
-			}
+		segments := r.listing(i, rendition, ended)
+		if len(segments) == 0 && rendition.IsVideo() && t.picturesEnd() == 0 && !ended {
+			break // a later take may bring the picture that fills this one
 		}
 		if entries := t.entries(segments, growing); len(entries) > 0 {
 			entries[0].Discontinuity = i > 0
@@ -45,6 +38,17 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 		}
 	}
 	return p
+}
+
+// listing returns the segments that a rendition has in one take of a replay.
+func (r *Recording) listing(take int, rendition hls.Rendition, ended bool) []stored {
+	switch t, growing := &r.takes[take], !ended && take == len(r.takes)-1; {
+	case !rendition.IsVideo():
+		return t.sound(rendition, growing)
+	case t.picturesEnd() > 0:
+		return t.pictures(rendition, growing)
+	}
+	return r.stillsFor(take, rendition, ended)
 }
 
 // entries lists some of the take's segments, with gaps for what they leave out.
@@ -76,10 +80,13 @@ func (t *take) sound(r hls.Rendition, growing bool) (segments []stored) {
 	if growing {
 		end = onGrid(t.end - maxHole)
 	}
-	segments, reached := slices.Grow(segments, len(t.segments[r])), t.fillFrom(t.end)
-	for i, s := range t.segments[r] {
-		if i == 0 {
-			reached = t.fillFrom(s.start)
+	segments, reached := slices.Grow(segments, len(t.segments[r])), t.fillFrom(r, t.end)
+	for _, s := range t.segments[r] {
+		if s.start < t.listedFrom[r] {
+			continue
+		}
+		if len(segments) == 0 {
+			reached = t.fillFrom(r, s.start)
 		}
 		if s.end-s.framesEnd() > maxAudioPacket { // players do not hold a packet as they do a picture
 			s.end, s.idle, s.made = s.framesEnd(), 0, cutKind
@@ -94,7 +101,10 @@ func (t *take) sound(r hls.Rendition, growing bool) (segments []stored) {
 
 // fillFrom returns from where a rendition is filled whose first segment begins at a position.
 // Retention trims each rendition at its own segments, and nothing may take the numbers of those that it has deleted.
-func (t *take) fillFrom(first media.Position) media.Position {
+func (t *take) fillFrom(r hls.Rendition, first media.Position) media.Position {
+	if t.listedFrom[r] != 0 {
+		return t.listedFrom[r]
+	}
 	if !t.trimmed {
 		return min(t.senderStart(), first)
 	}
@@ -115,11 +125,11 @@ func (t *take) senderStart() media.Position {
 	return min(start, t.start+maxAudioPacket)
 }
 
-// listedStart returns where the take begins without the segments that came late. No replay lists those, and they outlive their neighbours.
+// listedStart returns where the take begins without the segments in which a track paused. Those are stored late, and outlive their neighbours.
 func (t *take) listedStart() media.Position {
 	start := t.end
 	for _, segments := range t.segments {
-		if i := slices.IndexFunc(segments, func(s stored) bool { return !s.late }); i >= 0 {
+		if i := slices.IndexFunc(segments, func(s stored) bool { return !s.late && s.end-s.start <= hls.MaxSegmentLength }); i >= 0 {
 			start = min(start, segments[i].start)
 		}
 	}

@@ -168,16 +168,10 @@ func TestRetentionChangesNoEntryWhereALayerHasPaused(t *testing.T) {
 }
 
 func TestRetentionChangesNoEntryWhereTheAudioHasPaused(t *testing.T) {
-	if testkit.ExpectFailure(t, `still-\S+ has taken the number of video`) {
-		return
-	}
 	expireBySeconds(t, trackOf(1, 0, 0, 60), trackOf(1, 1, 0, 60), trackOf(1, media.Audio, 0, 7), trackOf(1, media.Audio, 36, 60))
 }
 
 func TestRetentionKeepsTheEntryAtWhichALayerReturnedOutOfStep(t *testing.T) {
-	if testkit.ExpectFailure(t, `, video1-\S+ has taken the number of cut-\d+-\d+-video1`) {
-		return
-	}
 	expireBySeconds(t, trackOf(1, 0, 0, 60), trackOf(1, 1, 0, 7), trackOf(1, 1, 36.1, 60), trackOf(1, media.Audio, 0, 60))
 }
 
@@ -196,4 +190,44 @@ func TestASegmentThatBeginsFirstAndIsStoredLastChangesNoEntry(t *testing.T) {
 			listed = now
 		}
 	}
+}
+
+func TestRetentionChangesNoEntryWhicheverTracksPause(t *testing.T) {
+	t.Parallel()
+	for seed := range testkit.Seeds(uint64(60)) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			upTo := func(seconds int) float64 { return float64(random.IntN(10*seconds)) / 10 }
+			var tracks [][]*media.Frame
+			for _, track := range []media.TrackID{0, 1, media.Audio} {
+				stop := 3 + upTo(25)
+				tracks = append(tracks, trackOf(1, track, upTo(2), stop), trackOf(1, track, stop+0.5+upTo(25), 60))
+			}
+			expireBySeconds(t, tracks...)
+		})
+	}
+}
+
+func TestAnotherLayerStandsInForAShortPause(t *testing.T) {
+	for _, stop := range []float64{6.2, 6.6, 7} {
+		dir := t.TempDir()
+		record(t, dir, packaged(trackOf(1, 0, 0, 20), trackOf(1, 1, 0, stop), trackOf(1, 1, 8, 20)))
+		var pictures [2]int
+		for layer := range hls.Rendition(2) {
+			for _, entry := range testkit.Must(Read(dir, game)).Playlist(layer, true).Entries {
+				pictures[layer] += len(hlstest.Samples(t, testkit.Must(ReadFile(dir, game, entry.Name))))
+			}
+		}
+		if pictures[1] != pictures[0] {
+			t.Errorf("with a pause from %v s, the layers' replays have %v pictures", stop, pictures)
+		}
+	}
+}
+
+func TestRetentionChangesNoEntryWhereATakeEndsLongAfterItsVideo(t *testing.T) {
+	if testkit.ExpectFailure(t, `in video\d after \S+, (still-\S+)? has taken the number of`) {
+		return
+	}
+	expireBySeconds(t, trackOf(1, 0, 0, 10), trackOf(1, 1, 0, 10), trackOf(1, media.Audio, 0, 30), trackOf(2, 0, 31, 60), trackOf(2, media.Audio, 31, 60))
 }

@@ -27,10 +27,12 @@ type Recording struct {
 
 // take is a stretch of one publication, with no long break.
 type take struct {
+	number     int
 	start, end media.Position
 	ahead      media.Position // of the time of day, at its start
 	endedAt    time.Time
-	trimmed    bool // retention may have taken its start
+	trimmed    bool                           // retention may have taken its start
+	listedFrom [hls.Renditions]media.Position // as in expired
 	segments   [hls.Renditions][]stored
 }
 
@@ -55,16 +57,24 @@ func Read(dir string, id media.StreamID) (*Recording, error) {
 
 func newRecording(folder string, playlists [hls.Renditions]storedPlaylist, absent map[string]bool) *Recording {
 	var segments [hls.Renditions][]stored
-	trimmed := false
+	trimmed, firstTake := false, 0
 	for r, playlist := range playlists {
 		if segments[r] = playlist.segments; len(absent) > 0 {
 			segments[r] = slices.DeleteFunc(slices.Clone(segments[r]), func(s stored) bool { return absent[s.name] })
 		}
-		trimmed = trimmed || playlist.expired != expired{}
+		trimmed, firstTake = trimmed || playlist.expired != expired{}, max(firstTake, playlist.expired.take)
 	}
 	takes := takesOf(segments)
+	for len(takes) > 1 && takes[0].number < firstTake {
+		takes = takes[1:]
+	}
 	if len(takes) > 0 {
 		takes[0].trimmed = trimmed
+		for r, playlist := range playlists {
+			if playlist.expired.take == takes[0].number {
+				takes[0].listedFrom[r] = playlist.expired.from
+			}
+		}
 	}
 	return &Recording{folder, playlists, absent, takes}
 }
@@ -78,7 +88,7 @@ func takesOf(segments [hls.Renditions][]stored) (ordered []take) {
 				n++
 			}
 			if takes[number] == nil {
-				takes[number] = new(take)
+				takes[number] = &take{number: number}
 			}
 			takes[number].set(r, rest[:n])
 			rest = rest[n:]

@@ -19,6 +19,7 @@ import (
 const (
 	expiredTag    = "#SPILLWAY-EXPIRED:"
 	expiredFields = "segments=%d,breaks=%d,entries=%d,takes=%d"
+	resumeFields  = ",take=%d,from=%d" // they follow the others, except in recordings of release 0.7.0
 
 	// Old segments are looked for sweepsPerLife times in their life, within these limits.
 	sweepsPerLife                               = 20
@@ -34,12 +35,15 @@ var ownFile = regexp.MustCompile(`^(init-[0-9a-f]+\.mp4|(video\d|opus|aac)-.+\.m
 type expired struct {
 	segments, breaks int64 // of the stored playlist
 	entries, takes   int64 // of the one that a packager serves, which also lists gaps
+	// That one begins in this take and at this position, whatever is left of the other renditions. The position is zero if it has nothing there.
+	take int
+	from media.Position
 }
 
 func (e expired) header() []byte {
 	var playlist hls.Playlist
 	playlist.Slide(e.segments, e.breaks)
-	return fmt.Appendf(playlist.Text(ownName), expiredTag+expiredFields+"\n%s%d\n", e.segments, e.breaks, e.entries, e.takes, versionTag, Version)
+	return fmt.Appendf(playlist.Text(ownName), expiredTag+expiredFields+resumeFields+"\n%s%d\n", e.segments, e.breaks, e.entries, e.takes, e.take, e.from, versionTag, Version)
 }
 
 // Retain deletes the segments that were written over a time ago, until the context ends.
@@ -248,30 +252,4 @@ func (r *Recording) firstYoung(segments []stored, before time.Time) int {
 		return -1
 	}
 	return first
-}
-
-// keepNumbers has what is left of the recording go on with the numbers of its replay.
-func (r *Recording) keepNumbers(kept *Recording) {
-	for rendition := range hls.Renditions {
-		if p := &kept.playlists[rendition]; !p.isUnused() {
-			p.expired.entries, p.expired.takes = r.NumberingOf(kept, rendition)
-		}
-	}
-}
-
-// NumberingOf returns the media and discontinuity sequence numbers at which a later part of the recording begins. No deletion changes them.
-func (r *Recording) NumberingOf(rest *Recording, rendition hls.Rendition) (entries, takes int64) {
-	skipped := 0
-	if rest != r {
-		skipped = len(r.Playlist(rendition, true).Entries) - len(rest.Playlist(rendition, true).Entries)
-	}
-	return r.playlists[rendition].expired.entries + int64(skipped), r.expiredTakes() + int64(len(r.takes)-len(rest.takes))
-}
-
-// expiredTakes is the same for all renditions, also for one that began after they had gone.
-func (r *Recording) expiredTakes() (takes int64) {
-	for _, playlist := range r.playlists {
-		takes = max(takes, playlist.expired.takes)
-	}
-	return takes
 }

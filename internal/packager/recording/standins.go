@@ -18,17 +18,20 @@ var standIns = [media.MaxLayers][]hls.Rendition{{1, 2}, {0, 2}, {1, 0}}
 // Unlike an export, it never goes back to an earlier keyframe, because a playlist that grows may not change what it has listed.
 func (t *take) pictures(layer hls.Rendition, growing bool) (segments []stored) {
 	segments, last := slices.Grow(segments, len(t.segments[layer])), stored{end: t.start}
-	if first := t.nextOf(layer, last).start; t.trimmed && t.fillFrom(first) == first {
+	little := hls.MinLayerPause
+	if from := t.listedFrom[layer]; from != 0 {
+		last.end, little = from, minSilence
+	} else if first := t.nextOf(layer, last).start; t.trimmed && t.fillFrom(layer, first) == first {
 		last.end = first // no stand-in may take the number of a segment that retention has deleted
 	}
 	for lastLayer := layer; ; {
 		next, nextLayer := t.nextOf(layer, last), layer
 		own := next
 		for _, other := range standIns[layer] {
-			if next.start-last.end <= minLayerPause {
+			if next.start-last.end <= hls.MinLayerPause {
 				break
 			}
-			if s := t.nextOf(other, last); s.start < next.start-minLayerPause {
+			if s := t.nextOf(other, last); s.start < next.start-hls.MinLayerPause {
 				next, nextLayer = s, other
 			}
 		}
@@ -40,7 +43,7 @@ func (t *take) pictures(layer hls.Rendition, growing bool) (segments []stored) {
 		}
 		switch {
 		case len(segments) == 0:
-			segments = shownFrom(t.fillFrom(next.start), next, minLayerPause)
+			segments = shownFrom(t.fillFrom(layer, next.start), next, little)
 		case nextLayer != lastLayer:
 			segments = append(segments, shownFrom(last.end, next, minSilence)...)
 		default:
@@ -67,7 +70,7 @@ func (t *take) nextOf(layer hls.Rendition, last stored) stored {
 func (f *folder) comesLate(layer hls.Rendition, s stored) bool {
 	return layer.IsVideo() && slices.ContainsFunc(standIns[layer], func(other hls.Rendition) bool {
 		last := f.playlists[other].last
-		paused := s.end-s.start > hls.MaxSegmentLength && last.framesEnd() > s.framesEnd()+minLayerPause
+		paused := s.end-s.start > hls.MaxSegmentLength && last.framesEnd() > s.framesEnd()+hls.MinLayerPause
 		return last.take == s.take && (paused || last.framesEnd() >= s.start+storedWithin)
 	})
 }
@@ -85,14 +88,14 @@ func shownFrom(start media.Position, s stored, little media.Position) []stored {
 }
 
 // stillsFor fills a take that has no video with the next picture of the recording. If none will come, it takes the last keyframe.
-func (r *Recording) stillsFor(take int, ended bool) []stored {
+func (r *Recording) stillsFor(take int, layer hls.Rendition, ended bool) []stored {
 	keyframes := func(i int) []stored {
 		return slices.DeleteFunc(slices.Concat(r.takes[i].segments[:media.MaxLayers]...), func(s stored) bool { return !s.independent || s.late })
 	}
 	byEnd := func(a, b stored) int { return cmp.Compare(a.end, b.end) }
 	stills := func(s stored) []stored {
 		t := &r.takes[take]
-		return fillers(stored{name: s.name, init: s.init, made: stillKind}, t.fillFrom(t.end), t.end)
+		return fillers(stored{name: s.name, init: s.init, made: stillKind}, t.fillFrom(layer, t.end), t.end)
 	}
 	for i := take + 1; i < len(r.takes); i++ {
 		if later := keyframes(i); len(later) > 0 {

@@ -1,0 +1,25 @@
+# A layer's short pause freezes its replay
+
+Ids: feed-5 of 872eb005
+State: fixed
+Found by: a model tester, on clients and connectors
+
+## How it showed
+
+The top layer stopped for 1.8 s. Its replay froze, although the other layers and the export had the pictures.
+
+## The cause
+
+A segment's length includes its idle time, and only one of over 4 s got a stand-in.
+
+## The fix
+
+The packager marks a shorter one too, as it closes it. There it can see that another layer went on, and tell a pause from a low frame rate. The recorder could not, since the other layer's segment may not be stored yet.
+
+## The cost
+
+The replay shows the other layer for the whole group. A pause that ends before its segment does, or without a keyframe, is still a freeze.
+
+## The test
+
+`TestAnotherLayerStandsInForAShortPause` in `internal/packager/recording`.
