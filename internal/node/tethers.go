@@ -29,7 +29,7 @@ func (w witness) MayRun(member fleet.Member) bool {
 	return unclosed
 }
 
-// keepTethers ties the node to those whose stopping would end its doubts about a split, until it closes: every origin, and some edges.
+// keepTethers ties the node to those whose stopping would end its doubts about a split, until it closes: every origin, some edges, and an origin's voters.
 func (n *Node) keepTethers() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	n.onClose(cancel)
@@ -61,6 +61,11 @@ func (n *Node) tethered(view *fleet.View, seed maphash.Seed) (names []string) {
 	})
 	for _, member := range append(others(fleet.Origin), edges[:min(len(edges), tetheredEdges)]...) {
 		names = append(names, member.Name)
+	}
+	for _, voter := range n.fleet.Voters() {
+		if member, listed := view.Find(voter.Name); n.plan.has(fleet.Origin) && listed && !member.Drained && !voter.Self && !slices.Contains(names, voter.Name) {
+			names = append(names, voter.Name)
+		}
 	}
 	return names
 }

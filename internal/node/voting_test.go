@@ -37,8 +37,12 @@ func (c *cluster) expectVotingWarning(n *Node, want string) {
 
 // isAsked publishes a stream with a priority and one keyframe, and reports whether its origin asks for another.
 func (c *cluster) isAsked(origin *Node, stream string, options client.PublishOptions) bool {
+	return c.isAskedAt(origin, stream+"?priority=1&", options)
+}
+
+func (c *cluster) isAskedAt(origin *Node, path string, options client.PublishOptions) bool {
 	options.Token, options.Codec = c.token(token.Publish, "cup"), "VP8"
-	publisher := testkit.Must(client.Publish(c.Context(), origin.self.URL+"/whip/cup/"+stream+"?priority=1&origin="+origin.plan.Name, options))
+	publisher := testkit.Must(client.Publish(c.Context(), origin.self.URL+"/whip/cup/"+path+"origin="+origin.plan.Name, options))
 	defer publisher.Close()
 	frame := []byte("\x00\x00\x00\x9d\x01\x2a\x40\x01\xb4\x00 picture")
 	for range 100 {
@@ -148,6 +152,37 @@ func TestAnUnknownValueOfEncoderIsRefused(t *testing.T) {
 			if c.expect(r, http.StatusBadRequest, signal.BadRequest); !strings.Contains(r.body, "write encoder=own") {
 				t.Errorf("%s: %s", query, r.body)
 			}
+		}
+	})
+}
+
+func TestALoneSenderIsAskedAfterTheOnlyVoterHasStopped(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		voter, origin := c.add("voter", "origin,edge"), c.add("origin", "origin,edge")
+		voter.Drain()
+		time.Sleep(5 * time.Second)
+		voter.Close()
+		time.Sleep(permit.ClaimLife)
+		if !c.isAskedAt(origin, "game?", client.PublishOptions{}) {
+			t.Error("it is not asked")
+		}
+	})
+}
+
+func TestAVoterThatStoppedBeforeAnEdgeStartedIsNoSignOfASplit(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.addVoters(3)
+		c.nodes[2].Close()
+		time.Sleep(30 * time.Second)
+		config := localConfig("late", "edge")
+		config.Voters, config.Join = c.nodes[0].plan.Voters, c.nodes[0].plan.Voters
+		edge := c.start(config)
+		if time.Sleep(3 * time.Second); edge.standing().Partial {
+			t.Error("the edge has movers without names skip the trail")
 		}
 	})
 }

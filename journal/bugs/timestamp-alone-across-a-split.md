@@ -1,6 +1,6 @@
 # A client that crossed a split with a timestamp alone saw pictures again
 
-Ids: leads-9 of f187c207
+Ids: leads-9 of f187c207, claim-2
 
 State: partly fixed
 
@@ -13,6 +13,7 @@ Found by: a model tester (leads)
 **Fix.** It skips the trail while it suspects a split, and for 3 s after. A split takes time to notice, so it also does within 3 s of a takeover.
 
 Sides that have never met suspect no split, and a suspicion lapses after an hour. Two more signs cover those. An edge skips the trail while its fleet has a voter or an origin that it does not list.
+A voter whose machine refuses connections does not count. At first it did, and one stopped voter made every restarted edge skip (claim-2).
 It also does if the timestamp lies among its own frames and falls on none, since each publication puts its frames on ticks of its own.
 
 **Cost.** Such a client waits that much longer, also if the other side is only a dead machine. So does one that moves while it is still catching up after a join, since those frames get timestamps of their own.

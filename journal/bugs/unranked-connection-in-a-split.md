@@ -1,6 +1,6 @@
 # A split let two origins ask one encoder together
 
-Ids: leads-10 of f187c207, last-4
+Ids: leads-10 of f187c207, last-4, claim-1, claim-3
 
 State: partly fixed
 
@@ -20,8 +20,9 @@ The sender is asked while the voters that have not accepted the claim are no maj
 - A permit for each request of a lone sender was dropped on paper. With two voters, the loss of either would stop all requests. Half of the voters are enough to keep a majority from forming.
 - Claims at first barred only permits. Two tests then showed requests together on two connections without a priority, which their checker used to excuse. A claim now waits for an earlier one that is still being renewed.
 - A dead origin's claim at first barred every permit. A lone sender that was back at once needs permits for 5 s, and froze for 5.7 s. Such a claim now bars only senders with a priority.
+- A voter at first counted as stopped, for good, once it had closed its connection. That missed drained ones (claim-1), and counted one that had restarted beyond a split (claim-3). Its address must now keep refusing connections.
 
-**Cost.** A lone sender is not asked once most voters have been silent for 30 s, or if it begins while they are. Voters that were seen to stop do not count as silent.
+**Cost.** A lone sender is not asked once most voters have been silent for 30 s, or if it begins while they are. Voters whose machines refuse connections do not count as silent. A firewall that rejects passes for that only if the origin had no open connection to the voter.
 A sender with a priority that connects after a lone sender's origin has failed is not asked for up to 62 s. A roll call grows by about 18 bytes for each lone sender.
 
 **What is left.** Two connections that both lack a priority can be asked together for 30 s of a split, or throughout if each side has half of the voters. A whole fleet closes one of the two, so the manual has no such set-up.

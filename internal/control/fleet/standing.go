@@ -75,15 +75,15 @@ func (f *Fleet) AccountsForMajority() bool {
 	return f.Voters().Majority(func(voter Voter) bool { return f.reaches(voter) || f.sawStop(voter) })
 }
 
-// HasStrangers reports whether the fleet has a voter or an origin that this node has never met, or has forgotten.
+// HasStrangers reports whether the fleet has a voter or an origin that this node has never met, or has forgotten, and that may be running.
 func (f *Fleet) HasStrangers() bool {
 	_, hidden := f.HiddenOrigin()
-	return hidden || slices.ContainsFunc(f.Voters(), func(voter Voter) bool { return voter.Name == "" && !f.reaches(voter) })
+	return hidden || slices.ContainsFunc(f.Voters(), func(voter Voter) bool { return voter.Name == "" && !f.reaches(voter) && !f.isDown(voter) })
 }
 
 // GrantsNothing reports whether a voter that takes no calls is known to take nobody's: it has stopped, or its address names no single member.
 func (f *Fleet) GrantsNothing(voter Voter) bool {
-	return voter.Name == "" && f.reaches(voter) || f.sawStop(voter)
+	return voter.Name == "" && f.reaches(voter) || f.isDown(voter)
 }
 
 // sawStop reports whether the node has itself seen a voter stop.

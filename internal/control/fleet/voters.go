@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/fnv"
@@ -10,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"spillway.example/spillway/internal/base/mono"
 )
 
 // The voters are a fixed list of nodes. Gossip cannot tell which side of a split is the larger, because its
@@ -57,6 +60,37 @@ type electorate struct {
 	resolved map[string][]string // for an address with a host name, the IP:PORT forms that it last had
 	view     *View               // from which voters was worked out
 	voters   Voters
+	probes   map[string]*probe // by address
+}
+
+// probe has the times at which a voter's address was last tried, and last refused a connection.
+type probe struct{ sentAt, refusedAt mono.Time }
+
+// isDown reports whether a voter's machine keeps saying that it does not run. One that was seen to stop may have started again beyond a cut,
+// so only a recent refusal counts. A connection that the voter has not closed shows that the refusal is a firewall's.
+func (f *Fleet) isDown(voter Voter) bool {
+	const every = 500 * time.Millisecond
+	if member, listed := f.View().Find(voter.Name); voter.Alive && !member.Drained || voter.Self || listed && !member.Drained && f.config.Witness.MayRun(member) {
+		return false
+	}
+	e, now := &f.electorate, mono.Now()
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.probes == nil {
+		e.probes = map[string]*probe{}
+	}
+	p := cmp.Or(e.probes[voter.Address], new(probe))
+	if e.probes[voter.Address] = p; now.Sub(p.sentAt) >= every {
+		p.sentAt = now
+		go func() {
+			if f.refuses(voter.Address) {
+				e.mu.Lock()
+				defer e.mu.Unlock()
+				p.refusedAt = mono.Now()
+			}
+		}()
+	}
+	return now.Sub(p.refusedAt) < 3*every
 }
 
 // distinctAddresses spells each address in one way, and sorts them.

@@ -91,7 +91,7 @@ func (c *Converter) start(now time.Time, first feed.Packet) {
 	c.format.beginAt(c.job.video, first)
 	job := c.job
 	if c.format.slides && job.forSlides != nil {
-		job = *job.forSlides
+		job = job.forSlides(c.format.slidesApart)
 	}
 	var err error
 	c.first, c.startedAt, c.probe = first, now, probe{pts: first.PTS, sentAt: now}

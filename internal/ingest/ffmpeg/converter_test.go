@@ -133,9 +133,15 @@ func TestCaptionsOfEachCodecBecomeTheSameUnit(t *testing.T) {
 
 func TestALadderHoldsNoSlideBack(t *testing.T) {
 	for _, rate := range []string{"1", "4", "1/5"} {
-		if layer := makeLayer(t, rate, 20, 20, func(*feed.Packet) {}); len(layer) < 20 {
-			t.Errorf("at %s a second, it holds %d slides back", rate, 20-len(layer))
+		if layer := makeLayer(t, rate, 6, 6, func(*feed.Packet) {}); len(layer) < 6 {
+			t.Errorf("at %s a second, it holds %d slides back", rate, 6-len(layer))
 		}
+	}
+}
+
+func TestSlidesThatStateAFullFrameRateComeOutAtOnce(t *testing.T) {
+	if layer := makeLayer(t, "30", 5, 5, func(p *feed.Packet) { p.PTS, p.DTS = 30*p.PTS, 30*p.DTS }); len(layer) < 5 {
+		t.Errorf("%d of 5 slides have come out", len(layer))
 	}
 }
 

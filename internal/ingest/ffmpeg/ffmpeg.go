@@ -55,7 +55,7 @@ type Job struct {
 	// video is the input's codec, or empty for audio. ffmpeg can begin with any packet of audio, and makes nothing faulty of those after a loss.
 	video feed.Codec
 	// forSlides takes the place of a video job whose pictures are rare.
-	forSlides *Job
+	forSlides func(interval time.Duration) Job
 }
 
 func (j Job) arguments() []string {

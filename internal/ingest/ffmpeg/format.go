@@ -23,6 +23,7 @@ type sourceFormat struct {
 	// These are seconds between pictures, or zero until a group has ended: in the source's latest group, and when the child began.
 	latest, atStart float64
 	slides          bool
+	slidesApart     time.Duration
 }
 
 // span is a run of pictures.
@@ -74,6 +75,7 @@ func (f *sourceFormat) changesAt(codec feed.Codec, picture feed.Packet) bool {
 	}
 	wasSlides, mostlyRare := f.slides, 2*f.group.rare >= f.group.pictures
 	f.latest, f.group = f.group.interval(), span{}
+	f.slidesApart = time.Duration(f.latest * float64(time.Second))
 	f.slides = mostlyRare || wasSlides && f.latest > slidesInterval.Seconds()/2
 	return f.atStart > maxSpeedup*f.latest || f.slides != wasSlides
 }
@@ -81,6 +83,8 @@ func (f *sourceFormat) changesAt(codec feed.Codec, picture feed.Packet) bool {
 // opensWithSlides takes the source for slides if its first two pictures, which it has just had, are far apart. The next entry point may be minutes away.
 func (f *sourceFormat) opensWithSlides() bool {
 	opens := f.latest == 0 && !f.slides && f.first.pictures == 2 && f.first.until-f.first.from >= slidesInterval
-	f.slides = f.slides || opens
+	if opens {
+		f.slides, f.slidesApart = true, f.first.until-f.first.from
+	}
 	return opens
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media"
@@ -51,17 +52,19 @@ func ParseLadder(text string) (ladder Ladder, err error) {
 // Every layer gets the same pictures with the same timestamps, so their keyframes fall together.
 func (l Ladder) From(codec feed.Codec) (Job, bool) {
 	_, known := decoders[codec]
-	// Each decoder thread after the first holds a picture back, and so does the deinterlacer.
-	job := l.job(codec, 3, "yadif=deint=interlaced,")
-	job.forSlides = new(l.job(codec, 1, ""))
+	// The rate control needs the frame rate, which ffmpeg learns from the first pictures.
+	job := l.job(codec, "-analyzeduration 300000 -fpsprobesize 6 -threads 3", "yadif=deint=interlaced,", "")
+	// That takes about a dozen. Each decoder thread after the first then holds a picture back, and so does the deinterlacer.
+	job.forSlides = func(interval time.Duration) Job {
+		return l.job(codec, "-probesize 32 -fpsprobesize 0 -threads 1", "", fmt.Sprintf(" -x264-params fps=1000/%d", interval.Milliseconds()))
+	}
 	return job, known
 }
 
-func (l Ladder) job(codec feed.Codec, decoderThreads int, firstFilter string) Job {
+func (l Ladder) job(codec feed.Codec, input, firstFilter, encoder string) Job {
 	decoder := decoders[codec]
 	job := Job{
-		// The rate control needs the frame rate, which ffmpeg learns from the first pictures.
-		input:     fmt.Sprintf("-analyzeduration 300000 -fpsprobesize 6 -threads %d -flags -output_corrupt -f ivf %s", decoderThreads, decoder.options),
+		input:     input + " -flags -output_corrupt -f ivf " + decoder.options,
 		newWriter: func(w io.Writer) func(feed.Packet) error { return newIVFWriter(w, decoder.fourCC) },
 		video:     codec,
 	}
@@ -72,7 +75,7 @@ func (l Ladder) job(codec feed.Codec, decoderThreads int, firstFilter string) Jo
 		scales += fmt.Sprintf(";[in%d]scale=w='2*round(%[2]s*dar/2)':h='2*round(%[2]s/2)',setsar=1,format=yuv420p[out%[1]d]", i, height)
 		job.outputs = append(job.outputs, fmt.Sprintf("-map [out%d] -fps_mode passthrough -enc_time_base 1/90000"+
 			" -c:v libx264 -preset veryfast -tune zerolatency -threads 4 -profile:v high -bf 0 -crf 21 -maxrate %dk -bufsize %dk"+
-			" -g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames expr:isnan(prev_forced_t)+gte(t,prev_forced_t+1.995)", i, rung.Kbit, rung.Kbit/2))
+			" -g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames expr:isnan(prev_forced_t)+gte(t,prev_forced_t+1.995)", i, rung.Kbit, rung.Kbit/2)+encoder)
 		if carriesCaptions(codec) {
 			job.outputs[i] += " -a53cc 0"
 		}

@@ -93,6 +93,10 @@ func (p *Peer) noteAccepted(now, sentAt mono.Time, voter int, number uint64, rep
 	for _, record := range reply.Records {
 		records[record.Holder.Stream] = append(records[record.Holder.Stream], record)
 	}
+	until := sentAt.Add(ClaimLife)
+	if reply.State == Silent { // it has stopped, and may start again at any moment
+		until = now.Add(2 * rollCallEvery)
+	}
 	for holder, c := range p.claims {
 		if number <= c.after {
 			continue
@@ -110,7 +114,7 @@ func (p *Peer) noteAccepted(now, sentAt mono.Time, voter int, number uint64, rep
 				accepted.from = max(accepted.from, now.Add(record.Bars))
 			}
 		}
-		if c.accepted[voter] = (span{accepted.from, sentAt.Add(ClaimLife)}); slices.Contains(reply.Taken, streamKey(holder.Stream)) {
+		if c.accepted[voter] = (span{accepted.from, max(accepted.until, until)}); slices.Contains(reply.Taken, streamKey(holder.Stream)) {
 			delete(c.accepted, voter)
 		}
 	}

@@ -121,3 +121,16 @@ func TestTwoLoneConnectionsAreAskedInTurnAcrossASplit(t *testing.T) {
 		w.run(ClaimLife)
 	})
 }
+
+func TestAStoppedVoterCountsOnlyWhileItIsKnownToBeDown(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		w.build(1, 1)
+		w.nodes[0].peer, w.nodes[1].list.Stopped = nil, []int{0}
+		w.requireAsked(w.connectAlone(w.nodes[1]), 10*time.Second)
+		w.nodes[1].side, w.nodes[1].list.Stopped = 1, nil
+		w.run(2 * time.Second)
+		w.nodes[0].start()
+		w.connect(w.nodes[0])
+		w.run(ClaimLife)
+	})
+}
