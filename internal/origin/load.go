@@ -22,7 +22,7 @@ const (
 	// These are backlogs, of a shard and of slices to read, that keyframes do not explain. They are short of losing media.
 	overflowDelay, overflowReadDelay = 300 * time.Millisecond, 600 * time.Millisecond
 	// mostWaiting bounds the time for which a shard counts as busy, over its processor time.
-	// Waiting for the tree's turn is part of its load, and a machine that stands still is not.
+	// Waiting behind the origin's other work is part of its load, and a machine that stands still is not.
 	mostWaiting = 4
 )
 
@@ -50,12 +50,13 @@ type loadMeter struct {
 
 // since returns the sample between an earlier usage and this one.
 func (u usage) since(before usage, cores int) (sample loadSample) {
-	var threads, busiest, delay time.Duration
+	var threads, clocks, busiest, delay time.Duration
 	var events, media int64
 	for i, is := range u.shards {
 		was := before.shards[i]
 		thread, ticks := is.Thread-cmp.Or(was.Thread, is.Thread), is.Ticks-was.Ticks
 		threads, busiest = threads+thread, max(busiest, min(is.Busy-was.Busy, mostWaiting*thread))
+		clocks += is.Busy - was.Busy
 		events, media = events+ticks+is.Received-was.Received, media+is.Media-was.Media
 		delay = max(delay, (is.Lateness-was.Lateness)/time.Duration(max(ticks, 1)))
 	}
@@ -66,6 +67,9 @@ func (u usage) since(before usage, cores int) (sample loadSample) {
 	}
 	const ticksPerReport = 10 // a sender's RTCP and ICE checks are not counted
 	share, tree := min(float64(packets+ticks+ticks/ticksPerReport)/float64(max(events, 1)), 1), u.tree-before.tree
+	if threads > 0 && clocks > mostWaiting*threads { // the tree is timed by the clock, and has been kept waiting as the shards have
+		tree = time.Duration(float64(tree) * float64(mostWaiting*threads) / float64(clocks))
+	}
 	sample.period, sample.cores = u.at.Sub(before.at), cores
 	carrying := cost{max(share*busiest.Seconds(), tree.Seconds()), (share*threads.Seconds() + (tree + u.sending - before.sending).Seconds()) / float64(cores)}.times(1 / sample.period.Seconds())
 	reading := cost{machine: (u.reading - before.reading).Seconds() / float64(cores) / sample.period.Seconds()}

@@ -25,6 +25,7 @@ func TestTheLoadIsTheSendersShareOfTheScarcestProcessor(t *testing.T) {
 		"the readers":        {usage{shards: shard(100*ms, 100*ms), ticks: 1000, reading: 1700 * ms, readDelay: 700 * ms}, 0.9, true},
 		"an edge's viewers":  {usage{shards: shard(900*ms, 1000*ms), ticks: 100}, 0.11, false},
 		"a flood":            {usage{shards: []transport.Work{{Thread: time.Second, Busy: time.Second, Ticks: 1000, Traffic: transport.Traffic{Received: 99_000, Media: 99_000}}}, ticks: 1000}, 0.011, false},
+		"the tree's stalls":  {usage{shards: shard(20*ms, 800*ms), ticks: 1000, tree: 1000 * ms}, 0.1, false},
 		"a machine's stalls": {usage{shards: shard(20*ms, 900*ms), ticks: 1000}, 0.08, false},
 	} {
 		test.usage.at = mono.Start.Add(time.Second)
