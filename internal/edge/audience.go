@@ -101,16 +101,14 @@ func (v *viewer) Inspect(answer func(audience.Detail)) {
 	v.session.Do(func(now mono.Time) { answer(v.detail(now)) })
 }
 
-// endVisit tells the Register how the session has ended. Call it while the viewer still has its streams.
-func (v *viewer) endVisit(now mono.Time) {
+// endVisit notes how the session has ended at this edge. Any goroutine may call the result, to tell the Register whether a backup has it.
+func (v *viewer) endVisit(now mono.Time) (settle func(migrated bool)) {
 	detail := v.detail(now)
 	switch end, conn := v.visit.end.Load(), v.receiver.conn; {
 	case end != nil:
 		detail.End = *end
 	case conn == nil: // only a session that has migrated here counts without having connected
 		detail.End = audience.EdgeFailed
-	case !conn.Owned():
-		detail.End = audience.Migrated
 	case v.departure.hadRoom && v.session.PeerLeft(): // as our clients do once their next session plays
 		detail.End = audience.Moved
 	case v.departure.leaveBy != 0:
@@ -124,7 +122,12 @@ func (v *viewer) endVisit(now mono.Time) {
 	default:
 		detail.End = audience.Closed
 	}
-	v.visit.final.Store(&detail)
+	return func(migrated bool) {
+		if migrated {
+			detail.End = audience.Migrated
+		}
+		v.visit.final.Store(&detail)
+	}
 }
 
 func (v *viewer) detail(now mono.Time) (detail audience.Detail) {

@@ -23,7 +23,7 @@ const (
 	placedWithin = 3 * time.Second
 	// leaseWait is how often a session whose lease has run out looks for a new one.
 	leaseWait = 20 * time.Millisecond
-	// After longestLeaseWait, a viewer is told to ask again. A browser's next check may be 2.5 s away, and a failover may take 5 s.
+	// After longestLeaseWait and the round trips to the arbiters, a viewer is told to ask again. A browser's next check may be 2.5 s away, and a failover may take 5 s.
 	longestLeaseWait = time.Second
 	// One that an interim edge may be serving is still heard here, and a refusal could end its session. It waits for the arbiters' verdict
 	// until shortly before the edge gives the pact up.
@@ -200,7 +200,7 @@ func (v *viewer) waitsInVain(now mono.Time, conn *transport.Conn) bool {
 		m.ownedAt = now
 	}
 	waited := conn.Heard().Sub(m.ownedAt)
-	return waited > longestVerdictWait || waited > longestLeaseWait && !m.cover.MayGoBelow()
+	return waited > longestVerdictWait || waited > longestLeaseWait+m.cover.VerdictTime() && !m.cover.MayGoBelow()
 }
 
 // failsViewer reports whether the edge has lost its feed, or reaches neither this viewer nor any other.
@@ -239,10 +239,18 @@ func (v *viewer) needsChecks() bool {
 	return !v.client.overlaps && v.liveness.feedbacks == 0 && v.migration.cover.HasPlaces() && (v.migration.inherited || v.receiver.conn.AnswersChecks())
 }
 
-// endMigration tells the viewer's backups that its session is over, unless it may go on at one of them.
-func (v *viewer) endMigration() {
-	if v.migration.goesOn = v.receiver.conn != nil && !v.receiver.conn.Owned(); !v.migration.goesOn {
-		v.migration.cover.Dismiss()
+// endMigration tells the viewer's backups and the Register that its session is over, unless it goes on at a backup.
+// Call it while the viewer still has its streams.
+func (v *viewer) endMigration(now mono.Time) {
+	m, conn, settle := &v.migration, v.receiver.conn, v.endVisit(now)
+	switch m.goesOn = conn != nil && !conn.Owned(); {
+	case !m.goesOn:
+		m.cover.Dismiss()
+		settle(false)
+	case conn.GivenUp():
+		settle(v.visit.end.Load() == nil)
+	default:
+		m.cover.DismissInDoubt(settle)
 	}
-	v.migration.cover.Close()
+	m.cover.Close()
 }

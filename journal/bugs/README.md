@@ -225,6 +225,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An export follows a layer that has stopped](export-follows-a-stopped-layer.md)
 - [An export takes damage for a live copy](export-passes-over-damage.md)
 - [A session that migrates in a split also gets a line that says `edge-failed`](false-edge-failed-line.md)
+- [Far arbiters stop a healthy edge, and slow migrations](far-arbiters.md)
+- [A session that ends while its lease has lapsed has no line](no-line-without-a-lease.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)
 - [The pages gave false reasons and states](false-states-on-the-pages.md)
 - ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)

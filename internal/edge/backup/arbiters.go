@@ -103,6 +103,9 @@ func (s *Service) panelWithout(backup *peer, names []string) []Arbiter {
 	}
 	switch {
 	case len(apart) > 0:
+		if panel := seatNearPanel(apart); panel != nil {
+			return panel
+		}
 		return seatPanel(apart, origins)
 	case len(withOwner) > 0 || fedWithoutBackup:
 		return seatPanel(withOwner, origins)
@@ -111,7 +114,7 @@ func (s *Service) panelWithout(backup *peer, names []string) []Arbiter {
 }
 
 // seatPanel makes a panel from some nodes of a fleet that has so many origins. It takes origins and relays in turn.
-func seatPanel(nodes []*peer, origins int) (panel []Arbiter) {
+func seatPanel(nodes []*peer, origins int) []Arbiter {
 	var byTier [tiers][]*peer
 	for _, p := range nodes {
 		byTier[p.member.tier()] = append(byTier[p.member.tier()], p)
@@ -130,6 +133,41 @@ func seatPanel(nodes []*peer, origins int) (panel []Arbiter) {
 	case len(voters) == 1: // the fleet can do without that node, so the owner must be able to
 		voters, tieBreakers = nil, append(voters, tieBreakers...)
 	}
+	return panelOf(voters, tieBreakers)
+}
+
+// seatNearPanel makes a panel on which only near nodes vote, since a verdict takes several round trips. Far origins and relays break
+// the ties of two voters. It returns nil if all origins and relays are near, or if no two near nodes include one.
+func seatNearPanel(nodes []*peer) []Arbiter {
+	var voters, others, far []*peer
+	for _, p := range nodes {
+		switch feeds := p.member.tier() != otherTier; {
+		case feeds && p.judgesInTime():
+			voters = append(voters, p)
+		case feeds:
+			far = append(far, p)
+		case p.judgesInTime():
+			others = append(others, p)
+		}
+	}
+	if len(voters) == 1 {
+		voters = append(voters, take(&others, 1)...)
+	}
+	switch {
+	case len(far) == 0 || len(voters) < 2:
+		return nil
+	case len(voters) >= fewVoters:
+		return seatPanel(voters, 0)
+	}
+	return panelOf(voters, take(&far, 2))
+}
+
+// judgesInTime reports whether an owner would have the node's vote before its term ends. A route can grow longer, so only recent calls count.
+func (p *peer) judgesInTime() bool {
+	return max(p.roundTrip, slices.Min(p.trips[:])) <= lease.Term-ownerPatience
+}
+
+func panelOf(voters, tieBreakers []*peer) (panel []Arbiter) {
 	for _, p := range take(&voters, maxVoters) {
 		panel = append(panel, Arbiter{p.name, lease.Voter{Process: p.process}})
 	}

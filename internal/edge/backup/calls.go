@@ -214,7 +214,8 @@ func (p *peer) finish(c *call, sentAt mono.Time, reply *Reply, err error) {
 		}
 		p.health, *reply = down, Reply{}
 	} else {
-		p.connected, p.roundTrip = true, min(p.roundTrip, now.Sub(sentAt))
+		copy(p.trips[1:], p.trips[:])
+		p.connected, p.trips[0], p.roundTrip = true, now.Sub(sentAt), min(p.roundTrip, now.Sub(sentAt))
 		p.heardAt.Store(int64(now))
 		p.answered(c, reply)
 	}

@@ -141,6 +141,16 @@ func (c *Cover) MayGoBelow() bool {
 	return c.leases != nil && slices.ContainsFunc(c.leases.bonds[:], func(b *bond) bool { return b != nil && !b.session.lineup.Load().mayStayAt(b.place) })
 }
 
+// VerdictTime returns how long the distance to their arbiters may hold up the verdicts on the session's pacts.
+func (c *Cover) VerdictTime() (longest time.Duration) {
+	for _, t := range c.pacts {
+		if t != nil {
+			longest = max(longest, time.Duration(t.verdictTime.Load()))
+		}
+	}
+	return longest
+}
+
 // Near reports whether the session has backups, and all of them are so near that a frame can wait for a renewal.
 func (c *Cover) Near() bool {
 	owned := c.owned()
@@ -218,6 +228,24 @@ func (c *Cover) Dismiss() {
 			l.service.kick()
 		}
 	}
+}
+
+// DismissInDoubt is Dismiss for a session that has ended while a backup may be taking it over. It withdraws the session from its pacts,
+// and tells another goroutine whether that came in time. Only then are the backups dismissed, since a new owner would need them.
+func (c *Cover) DismissInDoubt(settled func(migrated bool)) {
+	l, owned := c.leases, c.owned()
+	var receipt Receipt
+	for r := range lease.Rank(lease.MaxBackups) {
+		if l.bonds[r] != nil {
+			l.withdraw(r, &receipt)
+		}
+	}
+	go func() {
+		migrated := receipt.Wait(l.service.ctx) != nil
+		if settled(migrated); !migrated && owned != nil {
+			l.service.tasks.Put(func() { l.service.dismiss(owned) })
+		}
+	}()
 }
 
 // Close notes that the session has left this edge.

@@ -36,6 +36,7 @@ type pact struct {
 	mail        mailbox.Box[ask]
 	hurried     atomic.Bool   // a keyframe waits for the next renewal
 	winnable    atomic.Bool   // the backup reaches enough of the arbiters
+	verdictTime atomic.Int64  // as panel.verdictTime
 	closed      chan struct{} // once until shows who has won
 
 	panel     *panel
@@ -150,9 +151,16 @@ func (p *peer) reviewPact(now mono.Time) {
 	}
 }
 
-// strength orders panels by whether the backup could win them, then by their ordinary voters, and then by their tie-breakers.
+// strength orders panels by whether the backup could win them, by whether they have several voters and all are near,
+// by their ordinary voters, and then by their tie-breakers.
 func (p *peer) strength(arbiters []Arbiter) int {
-	n := rank(p.couldWin(arbiters)) * (1 + lease.MaxPanel) * (1 + lease.MaxPanel)
+	var near, far int
+	for _, a := range arbiters {
+		if inTime := p.service.peers[a.Node].judgesInTime(); !a.Voter.BreaksTies {
+			near, far = near+rank(inTime), far+rank(!inTime)
+		}
+	}
+	n := rank(p.couldWin(arbiters), near > 1 && far == 0) * (1 + lease.MaxPanel) * (1 + lease.MaxPanel)
 	for _, a := range arbiters {
 		n += 1 + lease.MaxPanel*rank(!a.Voter.BreaksTies)
 	}

@@ -48,6 +48,14 @@ func (n *panel) keepInTouch() {
 	}
 }
 
+// verdictTime returns how long the calls for a verdict may take: one that was under way, the probe, the claim and the succession.
+func (n *panel) verdictTime() (longest time.Duration) {
+	for _, p := range n.peers {
+		longest = max(longest, 4*p.trips[0])
+	}
+	return longest
+}
+
 // worn reports whether the panel has lost a node, and is to be replaced now.
 //
 // That takes the sessions out of the pact for a moment, and those whose other backup is the lost node cannot enter the next

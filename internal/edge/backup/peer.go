@@ -49,6 +49,7 @@ type peer struct {
 	unheard    []string              // the arbiters that it cannot call
 	candidates []transport.Candidate // the latest that it has told of, which outlast its process
 	roundTrip  time.Duration         // the shortest so far
+	trips      [5]time.Duration      // those of the latest answered calls, newest first
 	downAt     mono.Time             // when the first of its latest run of failed calls was made
 	failedAt   mono.Time             // when this edge last won a pact from it. It must answer a later call before the next
 	restUntil  mono.Time
@@ -99,6 +100,7 @@ func (p *peer) publish(now mono.Time) {
 	view := peerView{process: p.process, usable: p.mayBackUp(now), serving: p.condition.Serving, far: p.process != 0 && p.roundTrip > nearRoundTrip}
 	if t := p.pact; t != nil {
 		t.winnable.Store(p.couldWin(t.arbiters))
+		t.verdictTime.Store(int64(t.panel.verdictTime()))
 		if t.until.Store(int64(p.side.SendUntil())); !t.ending && p.side.State() == lease.Open {
 			view.pact = t
 		}

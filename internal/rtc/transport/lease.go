@@ -34,13 +34,21 @@ func (c *Conn) spend(packets int) bool {
 
 // Owned reports whether the session is certainly this edge's. It reads the clock, because the process may have been paused since its tick began.
 func (c *Conn) Owned() bool {
+	until := c.leaseEnd()
+	return c.standby == nil && (until == mono.Never || mono.Now() < until)
+}
+
+// GivenUp reports whether the session is certainly not this edge's. One that is neither that nor Owned awaits a renewal or a verdict.
+func (c *Conn) GivenUp() bool { return c.standby != nil || c.leaseEnd() == 0 }
+
+func (c *Conn) leaseEnd() mono.Time {
 	until := mono.Never
 	for _, end := range c.lease.Until {
 		if end != nil {
 			until = min(until, mono.Time(end.Load()))
 		}
 	}
-	return c.standby == nil && (until == mono.Never || mono.Now() < until)
+	return until
 }
 
 // Abandon ends the session at this edge without a word to the peer.
