@@ -230,3 +230,18 @@ func TestADoorWithoutCreditRepeatsOnlyARefusalThatHoldsForTheOffer(t *testing.T)
 		})
 	}
 }
+
+func TestAMoverGetsTheNextCreditOfASlowEdgeAheadOfACrowd(t *testing.T) {
+	paced(t, 1, 1, func(t *testing.T, f pacedFleet) {
+		place := f.door()
+		var crowd sync.WaitGroup
+		crowd.Go(func() { flood(50, 10*time.Second, func() { _ = place(Offer{}) }) })
+		for range 4 {
+			time.Sleep(1300 * time.Millisecond)
+			if refusal := place(Offer{Moved: true}); refusal != nil {
+				t.Errorf("the mover got %v", refusal)
+			}
+		}
+		crowd.Wait()
+	})
+}

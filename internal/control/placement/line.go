@@ -17,6 +17,8 @@ const (
 	// creditWait is how long an offer waits for an edge that admits as fast as it can, before it is told to come back.
 	// With the calls that follow, it is answered before our clients send a second copy to another door.
 	creditWait = 200 * time.Millisecond
+	// waitingMovers viewers who are failing over wait on beyond that. More would bring a crowd of second copies.
+	waitingMovers = 2
 	// longestLine is how many offers may wait for one edge, which is a quarter of the requests that a door has under way.
 	longestLine = 1024
 	// repeatDelay is how much later than others a caller's further offers try for room that has come free. So a flood at one door cannot take it all.
@@ -147,6 +149,10 @@ func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 		var known *signal.Refusal
 		if scarce && now >= w.creditBy {
 			known = e.answerFor(now, w.offer)
+		}
+		// If a viewer who is failing over were told to come back, the next credit would go to whichever newcomer was here by then.
+		if kind == mover && ahead[mover] < waitingMovers && now < deadline && isQueued(known) {
+			known = nil
 		}
 		releasing[kind] = releasing[kind] || w.held && now < e.releaseAt
 		switch absent := w.offer.justRefused(now, e.name, searchEvery); {
