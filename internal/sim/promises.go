@@ -146,7 +146,7 @@ func (w *world) hadRoom(at time.Duration, except func(*server, time.Duration) bo
 	return false
 }
 
-// wasFullUnmeasured reports whether those who played on an edge at a moment need over half its processor even on the lowest layer,
+// wasFullUnmeasured reports whether those who played on an edge at a moment had its seats, or need over half its processor even on the lowest layer,
 // and no whole second could show it, because some of them left or the run ended first.
 func (w *world) wasFullUnmeasured(edge *server, at time.Duration) bool {
 	playing := w.viewers.where(func(v *watcher) bool {
@@ -157,6 +157,9 @@ func (w *world) wasFullUnmeasured(edge *server, at time.Duration) bool {
 		return false
 	}
 	l := w.layout
+	if seated := func(v *watcher) bool { return v.left > at && v.edgeAt(at) == edge.name }; l.seats > 0 && w.viewers.count(seated)+1 >= l.seats {
+		return true
+	}
 	sends := 1 / max(l.stream.interval(), overload.LongestTick).Seconds()
 	each := w.network.Thinning * (sends*l.costs.Send.Seconds() + float64(l.stream.bitrates[0])/8000*l.costs.Kilobyte.Seconds())
 	return each*float64(len(playing)) > 0.5

@@ -14,3 +14,5 @@ An owner cannot know whether its last call arrived. So a session whose keys are 
 - The judge could excuse such a move. That would be a weaker check.
 
 **Test.** `TestKnownIssues/cut-calls-make-viewers-ask-again`.
+
+A later run at full size had 2 such moves among 1,500 viewers, and kept every promise. No further fix was tried.

@@ -39,3 +39,14 @@ A core that slows still holds its newest viewers back if lower layers cannot end
 
 **Tests.** `TestACrowdThatComesAtOnceLeavesHeadroomToo`, and the schedules `core-slows` and `unsegmented-core-slows`. In `TestKnownIssues` of `internal/sim`, `a-hand-over-stalls` is expected to fail.
 hand-over-stalls.md has its cause. `a-slow-core-hands-over-too-late` and `a-slow-core-has-no-lower-layer-and-no-backup` are expected to fail too.
+
+## A core whose speed swings
+
+On four cores of a busy machine, `faults/overload-processor` passed its one run, and `overload/processor-2x` one of three. The other two sent 38 and 87 of the newest viewers away, and so missed `needless_moves`.
+
+A log of each sample showed why. The cost of a viewer swung by about 15% either way within seconds, so the room went from 243 to 296 and then to 220. A waiting crowd takes every seat of the fastest moment, and a stream of one layer has nothing to give back.
+
+**Tried.** Admitting newcomers at the highest price of the last 10 s sent nobody away in two runs. But it seated only 207 and 221 viewers, against 257 to 311, and one run broke P4 with 60 refusals that the judge found false. It was not kept.
+The judge takes `full` as true from 90% of the core, so a swing of over a tenth leaves no number of viewers that passes both checks. The same swing would explain the one false `full` in seen-once.md.
+
+Letting prices follow a late shard five times faster, and not four, passes `TestACoreThatLosesAThirdLowersEnoughViewersForTheNextKeyframe`. That was not kept either: faster prices have [shed viewers before](../pressure.md#wrong-guesses), and there was no time to rule that out.

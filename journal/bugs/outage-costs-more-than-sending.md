@@ -24,3 +24,5 @@ The search was kept. The slower tick was not: the runs scatter more than it gain
 **What is left.** A third of the offers come in one second, as each client tries several doors before it believes `unfed`. Fewer tries would slow the failover from a split.
 
 **Test.** Only the scenario, since virtual time does not count the work of HTTP. A schedule that compared the two was tried, and its outage cost half of what sending did. The scenario cannot be an expected failure either, since it passes about one run in three. `TestASoleFingerprintIsTheOneThatParsingFinds` covers the search.
+
+With 500 viewers on four cores, one later run passed at 0.71. There were no cores for the full size, and no further fix was tried.

@@ -41,3 +41,19 @@ The old checks pass all the usual seeds of `medley`, and also 48 and 438, for wh
 
 Since a refusal no longer excuses a failover beside room, one of `medley`'s 170 seeds breaks P5 in the same way: a dead edge's viewers hear `measuring` at a path that is under half used, and are back after 6.8 s.
 The expected failure covers that, and the seeds that must pass are held to every other check.
+
+## Under the stricter checks
+
+| Seen | Cause | Fix |
+|---|---|---|
+| A dead edge's viewers heard `measuring` once, and were back after 6.8 s | Their `Retry-After` grew with a crowd of newcomers | It grows only with others who are failing over |
+| `full` at 39% of a stated path, after a takeover | A crowd's newest viewers counted as settled once they had migrated, so their top layers were promised | A session that migrates in its first 10 s stays a newcomer's |
+| Viewers who failed over heard `queued` for 3 to 5 s. The last fix made that likelier, since the edge was no longer closed to newcomers | They were told to come back after 0.2 s, and the next credit went to whichever newcomer was in line by then | The first two at each door wait for that credit, for up to 1.6 s |
+
+The checker was wrong in two cases. It gave no time to a refused viewer whose earlier offer was then granted, and it missed seats that were taken only between two of its samples.
+
+**Open.** Before the second of those corrections, 7 of the first 800 seeds failed. Four are newcomers without a reason for over 3 s. In the two that we read, a flood met an edge that was cut from its viewers: the offer
+took 1.6 s at the doors, was granted at that edge, and failed only after the 3 s. One is `measuring` in a failover, and one is `full` at 39% just after a takeover. There was no time for these.
+`tight-kickoff` and `handshake-rush` passed 24 seeds each, which is too few to show their rare failures. Nothing was tried for those.
+
+**Tests.** `TestARefusedMoverDoesNotWaitBehindACrowdOfNewcomers`, `TestANewcomerThatMigratesIsPromisedOnlyItsLowestLayers` and `TestAMoverGetsTheNextCreditOfASlowEdgeAheadOfACrowd`.

@@ -24,3 +24,6 @@ Four more came later:
 - On a busy machine, viewers who failed over to a stated edge heard `measuring`, and waited up to 7.9 s.
 - `overload/processor-2x` had [one `full` that the judge found false](../third-sweep.md).
 - Seed 304 of `scale/share` [broke P4 157 times](../four-hundred-thousand.md), and left a quarter of 2,020 viewers clean. Seeds 301, 302, 303 and 305 passed. Seed 202 failed on a starved machine.
+
+The death that left viewers without video for 23 s, the `measuring` in a failover and the `busy` at an edge with just enough seats were not repeated, for lack of time.
+[A door's wrong `unavailable`](unavailable-for-full-after-a-death.md) and [two long waits in a failover](rush-during-a-fault.md#under-the-stricter-checks) have since been fixed. Whether they had a part in these is not known.
