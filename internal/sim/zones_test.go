@@ -164,7 +164,7 @@ func (w *world) expectStarts(newcomers audience, home int) {
 func TestALostZoneAt600MillisecondsCostsOnlyTime(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	known := regexp.MustCompile(`(?m)^(a gap over 5s|P5 or P6: a long gap without a reason: [1-6] of|P4: neither a picture nor a reason in 3 s( of asking again)?: 1 of).*\n`)
+	known := regexp.MustCompile(`(?m)^(a gap over 5s|P5 or P6: a long gap without a reason: [1-6] of|P4: neither a picture nor a reason in 3 s: 1 of|` + lateRestart + `: [1-4] of).*\n`)
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
 			t.Parallel()

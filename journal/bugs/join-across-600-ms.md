@@ -16,3 +16,4 @@ Found by: the simulation of far zones
 Most late starts came from a cold connection between door and edge, which is [fixed](../far-zones.md#cold-connections) for up to 24 edges. The schedule `zones-full-at-home` covers that.
 
 **A refusal hid late starts.** In `zones-full-at-home`, doors say `unavailable` of far edges that have room, and that one refusal used to excuse the whole wait. Counted from their next offer, 3 to 8 of the 16 newcomers still take over 3 s, in four seeds of four. `TestKnownIssues/a-refusal-hides-a-far-start` is expected to fail, and the schedule must pass every other check. No fix was tried.
+The four newcomers of `zones-farthest-is-lost` meet it too, so `TestALostZoneAt600MillisecondsCostsOnlyTime` passes over that check for them. Its older checks are unchanged.
