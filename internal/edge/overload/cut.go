@@ -48,7 +48,7 @@ func (p *path) limitFor(served Rate) Rate {
 		alike := c.Times(min(to.share(c), 1))
 		to = Rate{alike.Bits * math.Pow(to.Bits/alike.Bits, 0.25), alike.Packets * math.Pow(to.Packets/alike.Packets, 0.25)}.atMost(c)
 	}
-	if p.earlier.Bits == 0 {
+	if p.earlier.Packets*served.Bits <= near*served.Packets*p.earlier.Bits { // the packets were about as small already
 		return to
 	}
 	if small := min(c.Packets, outrunBy*p.earlier.Packets*min(served.Bits/p.earlier.Bits, near)); small > to.Packets {

@@ -14,6 +14,14 @@ func TestACutAmongLargePacketsLeavesRoomForTheLowestLayersSmallOnes(t *testing.T
 	}
 }
 
+func TestACutAmongSmallPacketsCutsThePackets(t *testing.T) {
+	p := path{state: limitFound, earlier: Rate{100, 100}}
+	p.best[0] = Rate{100, 100}
+	if p.cut(Rate{90, 90}); p.capacity() != (Rate{90, 90}) {
+		t.Errorf("the capacity is %+v", p.capacity())
+	}
+}
+
 func TestMorePacketsInTheSameBitsDoNotShowThatAPathHasWidened(t *testing.T) {
 	d, ceiling := doubt{former: Rate{1000, 1000}, brim: Rate{100, 100}, passed: Rate{115, 140}}, Rate{100, 100}
 	if d.disproves(ceiling, Rate{115, 140}, slotsIn(group)) || !d.disproves(ceiling, Rate{130, 140}, slotsIn(group)) {
