@@ -21,9 +21,8 @@ func (p *path) boundBacklog() {
 	}
 	wait, rate, grew := p.backlog(max(p.soundFrom, p.cutAt+round))
 	if c := p.capacity(); grew && (!p.enforced() || rate.share(c)*near <= 1) {
-		lately := p.sum(p.present-window, p.present)
 		p.heardAt, p.queue.longest = p.present, wait
-		p.overflowed(rate.Times(cruiseGain), p.limited() && lately.over(time.Duration(window)*slotSpan).share(c) > holdFrom)
+		p.overflowed(rate.Times(cruiseGain), p.limited() && p.sending().share(c) > holdFrom)
 	}
 }
 

@@ -28,3 +28,14 @@ func TestReceiversThatStallTogetherShowNoBacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestAFarOverstatedPathIsLimitedBeforeItsQueueOverflows(t *testing.T) {
+	m := newModel(1)
+	m.Stated, m.queueLimit = Stated{Bitrate: 5 * crowd * layers[0].Bits, NoDoor: true}, 2
+	m.layers = [...]Rate{layers[0], layers[0], layers[0]}
+	m.narrow(1.3, false)
+	m.seat(crowd).offer(2*crowd, false)
+	if dropped, _ := m.run(time.Second); dropped > 0 || !m.Measured {
+		t.Errorf("%.2f was dropped, and the pace is %+v", dropped, m.Path)
+	}
+}

@@ -120,6 +120,12 @@ func (h *history) enter(r report, age time.Duration) {
 	}
 }
 
+// sending returns the rate at which the edge is sending just now.
+func (h *history) sending() Rate {
+	lately := h.sum(h.present-window, h.present)
+	return lately.over(time.Duration(window) * slotSpan)
+}
+
 // sum returns the tally of the slots from one up to another.
 func (h *history) sum(from, to int64) (t tally) {
 	for n := from; n < to; n++ {

@@ -46,5 +46,11 @@ func (p *path) credible() bool {
 		return true
 	}
 	share := p.capacity().share(p.stated)
-	return share*outrunBy < 1 && (share*narrowedBy > 1 && p.present-p.noiseAt >= slotsIn(burstVote) || p.mayOverrule())
+	return share*outrunBy < 1 && (share*narrowedBy > 1 && p.present-p.noiseAt >= slotsIn(burstVote) || p.mayOverrule() || p.overrun())
+}
+
+// overrun reports whether a queue stands while the edge sends far more than the path has ever been seen to deliver.
+// That can only end in loss, so there is no need to wait for it.
+func (p *path) overrun() bool {
+	return p.vote.standing && p.queue.from > 0 && !p.capacity().Times(disproofRatio).exceeds(p.sending())
 }
