@@ -160,6 +160,8 @@ type reading struct {
 func (p *path) read(from, to int64) (r reading) {
 	lately := p.sum(to-window, to)
 	overflows := p.queue.from > 0 || lately.loss() > heavyLoss
+	// A full queue drops the reports of its loss too. Without a limit, a rate that rose on those would hide that a crowd has swamped the path.
+	overstates := overflows && (p.limited() || p.vote.standing && p.links.lossy(lately) && p.capacity().Bits > 0 && p.requests.crowd(p.capacity()))
 	for n := from; n < to; n++ {
 		if p.slot(n).timed == 0 {
 			continue
@@ -169,7 +171,7 @@ func (p *path) read(from, to int64) (r reading) {
 			p.links.measureScatter(p.slot(n))
 		}
 		own := w.wait >= leastQueue && p.links.explainWait(&p.history, n)
-		if !p.limited() || !overflows { // a full queue drops the reports of its loss too
+		if !overstates {
 			r.delivered = r.delivered.atLeast(p.rate(n, w.leftAt()))
 			p.best[0] = p.best[0].atLeast(p.shaper.bound(p.present, r.delivered))
 			if !own {
