@@ -100,6 +100,9 @@ func (v *viewer) connect(now mono.Time, conn *transport.Conn) bool {
 // yieldsTick reports whether a surplus viewer must leave this tick to the others. It is then sent only heartbeats.
 func (v *viewer) yieldsTick(now mono.Time, conn *transport.Conn) bool {
 	yields := v.demand.surplus.Load() && v.progress.asked == 0 && v.departure.leaveBy == 0 && pressure.Of(conn.Late()) == pressure.Overdue && now.Sub(v.main().served) < longestWait
+	if yields && v.edge.control.decided().Measured && v.main().frames.CanFall() {
+		return false // if it missed this keyframe, it would be surplus for another group
+	}
 	if yields && now.Sub(max(v.progress.sent, v.reports.last)) >= surplusHeartbeat {
 		v.report(now, conn)
 	}

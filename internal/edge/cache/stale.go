@@ -172,3 +172,8 @@ func (c *Cursor) canSkip(layer *Track, from media.Position) bool {
 
 // tooMuch reports whether the cursor is aimed at a thinner layer.
 func (c *Cursor) tooMuch(layer *Track) bool { return c.target != nil && c.target.Rate() < layer.Rate() }
+
+// CanFall reports whether a keyframe has come at which the cursor can leave a layer that is too much for its viewer.
+func (c *Cursor) CanFall() bool {
+	return c.track != nil && c.tooMuch(c.track) && c.target.keyAfter(c.position) != nil
+}
