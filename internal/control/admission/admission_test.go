@@ -232,8 +232,8 @@ func TestTheWindowShrinksInARushAndOpensAgain(t *testing.T) {
 		n.arrive(400, 2*time.Second)
 		early, late := after(300*ms), after(time.Second)
 		time.Sleep(time.Second)
-		n.arrive(usualWindow, 2*time.Second)
-		if calm := after(2 * time.Second); early.Scarce || !late.Scarce || late.Offers > usualWindow/3 || calm != (signal.Credit{Offers: usualWindow, Rate: StatedJoins}) {
+		n.arrive(2*usualWindow, 4*time.Second)
+		if calm := after(4 * time.Second); early.Scarce || !late.Scarce || late.Offers > usualWindow/3 || calm != (signal.Credit{Offers: usualWindow, Rate: StatedJoins}) {
 			t.Errorf("early in the rush %+v, later %+v, and after it %+v", early, late, calm)
 		}
 	})
