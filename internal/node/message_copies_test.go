@@ -6,7 +6,10 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
@@ -85,5 +88,28 @@ func replaceTheOnlyOrigin(t *testing.T, after time.Duration) {
 		c.add("two", "origin")
 		c.sendGame(1, 1)
 		c.wantMessages(c.joinGame(edge), "1:0")
+	})
+}
+
+func TestALatePostFromADoorOfThePreviousReleaseIsNotTheLatest(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		type oldPost struct {
+			Stream  media.StreamID
+			Message timed.Message
+		}
+		c, doors, _ := newMessageFleet(t)
+		c.sendGame(0, 1)
+		for _, held := range []struct {
+			by   time.Duration
+			want string
+		}{{4 * time.Second, "new"}, {time.Millisecond, "old"}} {
+			post := oldPost{media.StreamID{Broadcast: "cup", Stream: "game"}, timed.Message{Serial: uint64(time.Now().UnixMicro()), Text: "old"}}
+			time.Sleep(held.by)
+			c.expect(c.postMessage(doors[1], token.Publish, "new"), 204, "")
+			_, _ = rpc.Method[oldPost, bool]("post-message").Call(c.Context(), doors[0].calls, "one", post)
+			time.Sleep(2 * time.Second)
+			c.wantMessages(c.joinGame(doors[1]), held.want)
+		}
 	})
 }

@@ -101,6 +101,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A refused post from an old release's door overtakes a confirmed one](old-door-posts-late.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)
 - [A state disk that was read-only stopped a start, and one that was gone took writes](state-disk-is-read-only-or-gone.md)
@@ -573,3 +574,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The fleet page's filter of broadcasts misleads](filter-of-broadcasts.md)
 - [A restart after a rotation stops a public fleet's live HLS players](restart-forgets-retired-keys.md)
 - [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
+- [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)

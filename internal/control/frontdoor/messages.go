@@ -29,6 +29,9 @@ const (
 // waits before it repeats the post at another door, after which the back end goes on to newer ones.
 const postLife = 2500 * time.Millisecond
 
+// previousPostWait is how long a door of the previous release waits for an origin. Its posts have no deadline, but their numbers are times of day.
+const previousPostWait = 2 * time.Second
+
 // sentPoll is how often a door asks whether a message has left its origin.
 const sentPoll = 40 * time.Millisecond
 
@@ -60,6 +63,8 @@ func serveMessages(calls *rpc.Endpoint, origin MessageKeeper) {
 			if origin.MergeMessages(*r.Copy); origin.MessageOvertaken(r.Stream, r.Message) {
 				return false, signal.Refuse(signal.Unavailable, "another sender took over %s during the post", r.Stream.Stream)
 			}
+		case origin.MessageState(r.Stream).Serial > r.Message.Serial+uint64(previousPostWait.Microseconds()):
+			return false, signal.Refuse(signal.Unavailable, "the message took too long to reach the origin")
 		case origin.MessageState(r.Stream).OnAir:
 			_, err := origin.OrderMessage(timed.Post{Stream: r.Stream, Message: r.Message, By: mono.Never})
 			return err == nil, err
