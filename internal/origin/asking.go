@@ -25,6 +25,7 @@ func (s *sender) askForKeyframes(conn connection) {
 	if s.dueSince = cmp.Or(s.dueSince, now); due == 0 {
 		s.dueSince = 0
 	}
+	s.asker.Silent = s.gate.Silent(now)
 	checker := echoChecker{conn, s}
 	if !s.asker.Step(now, checker, due != 0, s.orders.Shared) {
 		return

@@ -1,6 +1,6 @@
 # A split let two origins ask one encoder together
 
-Ids: leads-10 of f187c207, last-4, claim-1, claim-3
+Ids: leads-10 of f187c207, last-4, claim-1, claim-3, claim-6
 
 State: partly fixed
 
@@ -21,6 +21,7 @@ The sender is asked while the voters that have not accepted the claim are no maj
 - Claims at first barred only permits. Two tests then showed requests together on two connections without a priority, which their checker used to excuse. A claim now waits for an earlier one that is still being renewed.
 - A dead origin's claim at first barred every permit. A lone sender that was back at once needs permits for 5 s, and froze for 5.7 s. Such a claim now bars only senders with a priority.
 - A voter at first counted as stopped, for good, once it had closed its connection. That missed drained ones (claim-1), and counted one that had restarted beyond a split (claim-3). Its address must now keep refusing connections.
+- A session that its sender had left went on claiming until it timed out, and its successor was not asked for 8.8 s (claim-6). A claim now lasts only while the sender is heard.
 
 **Cost.** A lone sender is not asked once most voters have been silent for 30 s, or if it begins while they are. Voters whose machines refuse connections do not count as silent. A firewall that rejects passes for that only if the origin had no open connection to the voter.
 A sender with a priority that connects after a lone sender's origin has failed is not asked for up to 62 s. A roll call grows by about 18 bytes for each lone sender.

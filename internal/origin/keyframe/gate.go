@@ -99,10 +99,13 @@ func (g *Gate) Keyframe(now mono.Time, layer media.TrackID) {
 // Hush starts a quiet window, as after a pause in which anything may have happened.
 func (g *Gate) Hush(now mono.Time) { g.opens = max(g.opens, now.Add(Window)) }
 
+// Silent reports whether the sender has ceased to be heard, and so is not asked.
+func (g *Gate) Silent(now mono.Time) bool { return now.Sub(g.heard) > senderSilence+g.pace.usual }
+
 // Due returns the layers to ask for now, out of those wanted. If there are any,
 // the caller writes the request and then calls Sent.
 func (g *Gate) Due(now mono.Time, wanted Layers) Layers {
-	if now < g.opens || now.Sub(g.heard) > senderSilence+g.pace.usual {
+	if now < g.opens || g.Silent(now) {
 		return 0
 	}
 	var due Layers

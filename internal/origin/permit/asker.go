@@ -43,6 +43,9 @@ const (
 
 // Asker decides when one session's sender may be sent a keyframe request. One goroutine owns it.
 type Asker struct {
+	// Silent says that the sender is not heard. It may have moved to another origin, so its claim is given up meanwhile.
+	Silent bool
+
 	peer   *Peer
 	holder Holder
 	number uint64 // of its latest record
@@ -84,7 +87,10 @@ func (a *Asker) Step(now mono.Time, checker Checker, due, shared bool) bool {
 		a.shared, a.claims = true, false
 		a.announce(now)
 	}
-	if !shared && !a.own && !a.claims && a.phase == idle && now >= a.retryAt.Add(claimAfter-Spacing) {
+	if a.Silent && a.claims {
+		a.withdraw(now)
+	}
+	if !shared && !a.own && !a.Silent && !a.claims && a.phase == idle && now >= a.retryAt.Add(claimAfter-Spacing) {
 		a.claims = true
 		a.peer.claim(now, a.holder)
 	}
@@ -107,7 +113,7 @@ func (a *Asker) begin(now mono.Time, checker Checker, due, shared bool) bool {
 		return false
 	}
 	if a.beganAt = now; !shared {
-		return a.own || a.peer.holds(now, a.holder)
+		return a.own || a.claims && a.peer.holds(now, a.holder)
 	}
 	// A request on a dead path would get no receipt, and would bar the encoder's other connections until it lapsed.
 	if a.checkedAt == 0 && now >= a.recheckAt {
@@ -171,6 +177,11 @@ func (a *Asker) End(now mono.Time, bySender bool) {
 	if a.phase == voting {
 		a.awaitBallot(now, false)
 	}
+	a.withdraw(now)
+}
+
+// withdraw gives up the session's claim, as of when its last request stops barring the next.
+func (a *Asker) withdraw(now mono.Time) {
 	a.claims = false
 	a.peer.withdraw(now, a.holder, a.clearAt)
 }
@@ -182,7 +193,7 @@ func (a *Asker) announce(now mono.Time) {
 		a.peer.announce(now, a.holder, a.number, max(a.clearAt, now))
 	}
 	if !a.claims {
-		a.peer.withdraw(now, a.holder, a.clearAt)
+		a.withdraw(now)
 	}
 }
 

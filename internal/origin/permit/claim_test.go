@@ -35,7 +35,7 @@ func TestNoSplitsBringALoneConnectionsRequestsTogetherWithAnothers(t *testing.T)
 			case 1:
 				lone.lone = !lone.lone
 			case 2:
-				other.due = !other.due
+				other.due, lone.asker.Silent = !other.due, w.random.IntN(2) == 0
 			case 3:
 				if restarts {
 					anyNode().start()
@@ -132,5 +132,15 @@ func TestAStoppedVoterCountsOnlyWhileItIsKnownToBeDown(t *testing.T) {
 		w.nodes[0].start()
 		w.connect(w.nodes[0])
 		w.run(ClaimLife)
+	})
+}
+
+func TestASilentSessionsClaimDoesNotHoldUpItsSuccessor(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		w.build(3, 0)
+		old := w.connectAlone(w.nodes[0])
+		w.holdRequest(old, longestTrip)
+		old.closed, old.asker.Silent = true, true
+		w.requireAsked(w.connectAlone(w.nodes[1]), promptly)
 	})
 }

@@ -159,7 +159,7 @@ func (c *session) poll(s *sender) (orders election.Orders) {
 		sending.Late = s.delay > election.LongestLag
 		orders = c.publication.Poll(s.world.now, c.origin.wallClock(), sending)
 	})
-	c.state = orders.State
+	c.state, c.asker.Silent = orders.State, c.gate.Silent(s.world.now)
 	return orders
 }
 
