@@ -87,9 +87,9 @@ Neither was measured by itself.
 
 ## What is left
 
-1. Recovery from saturation. An origin's shard should not wait for the tree's turn in `Publication.Poll`, and an arbiter should not repeat hundreds of changing streams to every origin in every report.
+1. [Recovery from saturation](bugs/saturated-tournament-does-not-recover.md) has been shown on six cores, and not at full size.
 2. Each relay tells every origin of every stream that it wants and gets, three times a second or more, and hears that back. That cost grows with streams times origins times trunks.
 3. Each arbiter follows every stream. Dividing the streams among them would end that. The limit of 4,096 streams has not been run.
-4. An origin that hears no arbiter for 0.25 s has all its children follow every stream, which adds load just when there is too much.
+4. An origin that hears no arbiter for 0.25 s has all its relays follow every stream, which adds load just when there is too much.
 5. A sender's offer is a call to every origin, and one that is refused is made to each in turn.
 6. Seats on a full link go by the average child's rate. Counting each child's own would seat more.

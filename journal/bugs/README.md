@@ -26,7 +26,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
 - [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
-- [A fleet with 2,000 streams does not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
@@ -48,6 +47,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
 - [One burst of loss in its handshake made a browser leave a healthy edge](burst-in-a-browsers-handshake.md)
 - [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
+- [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
+- [A fleet with 2,000 streams did not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
 - [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
 - [A crowd took the picture from those who were watching](collapse.md)
@@ -87,7 +88,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
 - [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
 - [A client that crossed a split with a timestamp alone saw pictures again](timestamp-alone-across-a-split.md)
-- [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)

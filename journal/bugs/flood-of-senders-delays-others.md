@@ -11,6 +11,15 @@ Found by: a test, seed 7 of the schedule `origin-overflows`
 
 **A try that failed.** Doing so after any crowd left 1 of 300, but closed senders that fit (`TestOfACrowdOnlyTheSendersThatDoNotFitAreClosed`).
 
+**What is left.** In two traced seeds the origin closed 11 of 17 senders about half a second after they came. Its backlog still grew for a second more, and a viewer froze until the next keyframe.
+
+| Further try | Seeds that fail |
+|---|---|
+| None | 2 of 200 |
+| New senders' handshakes begin at 16 a second, or faster while there is room | 3 of 300 |
+| That, and none for up to 2 s while the origin is full | 5 of 300. Latecomers filled it to just under the load at which it closes any |
+| Closing down to 30% after a flood | 1 of 1,530. But that closes senders which fit, and fails a test in `origin`, so it was not kept |
+
 **Cost.** A few more of a flood's senders are closed, and must come again.
 
 **Test.** `TestKnownIssues/a-flood-of-senders-delays-others` in `sim` is expected to fail.

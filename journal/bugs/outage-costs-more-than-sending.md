@@ -21,7 +21,7 @@ Each figure is the ratio in one run, on eight cores of a busy machine. The last 
 
 The search was kept. The slower tick was not: the runs scatter more than it gains, and it delays the restart. A cache of parsed offers was dropped on paper, because each retry has new ICE credentials.
 
-**What is left.** A third of the offers come in one second, as each client tries several doors before it believes `unfed`. Fewer tries would slow the failover from a split.
+**What is left.** A third of the offers come in one second, as each client tries several doors before it believes `unfed`. Fewer tries would slow the failover from a split. There has been no time for another attempt.
 
 **Test.** Only the scenario, since virtual time does not count the work of HTTP. A schedule that compared the two was tried, and its outage cost half of what sending did. The scenario cannot be an expected failure either, since it passes about one run in three. `TestASoleFingerprintIsTheOneThatParsingFinds` covers the search.
 

@@ -1,11 +1,52 @@
-# A fleet with 2,000 streams does not recover from saturated cores
+# A fleet with 2,000 streams did not recover from saturated cores
 
-State: open
+Ids: N73
+
+State: partly fixed
 
 Found by: the scenario `tournament`
 
 **How it showed.** Two of three runs at full size collapsed, on 32 cores that all nodes shared with the audience. In the third, an edge's first viewer of a stream waited 1,282 ms, where 1 s is the aim.
 
-**Cause.** The collapses were not traced. [The journal](../tournament.md#at-full-size) has the likely cause, and what is left to try.
+**Cause.** It was traced on six cores, with 1,200 streams and 150 busy loops for 2 s, and then in virtual time. Hardly a sender reconnected. The tree kept itself busy:
 
-**Test.** Only the scenario. Virtual time does not count the work on the tree's reports, nor waits for locks. [A crowd of senders](senders-crowd-stalls-origins.md) has a test in which senders lose their sessions at a busy origin.
+1. A late origin let every lease lapse. Every stream was then news, and asked for, so each report repeated them all, twice. Those lists grew from 17,000 items a second to about 250,000, and reading them kept the origin late.
+2. All edges dialled the origins. A late origin also missed its arbiters, and so had those edges follow every stream.
+3. Children that were behind were still sent whole beats, which they discarded. They then dialled again, and each new link needed the whole directory.
+4. Shards waited over a second for the tree's turn, took that for a pause, and discarded their senders' frames until the next keyframe.
+5. Time on the clock passed for a node's own load. Origins closed hundreds of senders, and an edge could make its other threads yield to every program for good.
+
+**Fix.** Lateness must not add work in proportion to the streams. [The rules](../../internal/cascade/README.md#busy-processors) end the first four causes.
+An origin discounts its tree's time as it does that of its shards, and an edge lowers its threads only by its own processor time.
+
+The changes were added in this order, and none was measured alone. In virtual time, origins and relays had 70% of their processors in use:
+
+| Added change | Of 1,332 viewers, those with video 9 s later |
+|---|---|
+| None, with a coarser model of the processor | 139 |
+| Rationed repeats | 303 |
+| Links outlast late beats, and a late origin drafts no arbiters | 0 |
+| Short beats for a child that is behind, and a late origin takes no edges. From here on edges had 30% in use, not 70% | 364 |
+| Only relays are drafted, which replaces the earlier rule | 637 |
+| A busy origin drops its edges | 920 |
+| The test's viewers stay put, since its edges have no limit of seats | All, after 3 s |
+
+On real processes, `tournament` was cut down to six cores: 1,500 viewers in three processes, 1,200 matches, five origins, and ten edges of one shard with 20% of the seats each. It needs about five cores.
+It kept its faults, and got 150 busy loops for 3 s at 20 s.
+
+| Version | Result |
+|---|---|
+| Before, one run | Under half of the viewers had video for the next 65 s |
+| After, three runs | Nearly all had video again within 10 to 15 s, and after each later fault. P1 to P3 held, and no sender was closed for want of time |
+
+The lab calls all these runs void, since the loops stall it too.
+
+**Cost.** With 200 streams or more, an edge that reaches no relay gets nothing from an overworked origin, and a takeover after the death of all relays can take 1.25 s longer.
+If over 32 uncontested streams stop at once, origins hear of some up to a second later.
+
+**Open.** The scenario has not been run at full size on a quiet machine. One run beside other work got 5 to 13 of the 32 cores, and had no video.
+A viewer who keeps asking costs an edge about twice what one who watches a thin stream does. So a machine with no cores to spare can still stay saturated.
+With the audience and the senders in one process, and other work on the cores, four of four runs of the final code ended that way. In the one that was traced, the lab itself was 26 s behind, and the three edges that were sampled were ready.
+
+**Tests.** `TestAFleetWithManyStreamsRecoversFromSaturatedProcessors` in `treesim`, `TestAShardsCallsNeverWaitForTheTurn` in `cascade`, and `TestTheLoadIsTheSendersShareOfTheScarcestProcessor` in `origin`.
+The threads' priority has no test, and only the scenario shows what is open.

@@ -19,9 +19,14 @@ The parent then took one slow round's rate for its link's capacity. Each child t
 
 The first model in virtual time only had nodes read late, and did not show the bug. One beat of each batch is fresh, and a child keeps the least round trip. They must send late too.
 
-**Open.** In a later run at full size, beside other work, three origins still cut their seats on loopback, 0.7 s before any link timed out. The fleet then collapsed.
+**A second cause.** In a later run at full size, beside other work, three origins still cut their seats on loopback, 0.7 s before any link timed out. The fleet then collapsed.
 The children's figures were not logged. There are two candidates: a delay of over 250 ms counts as a pause and is not subtracted, and loss in a stalled child's own socket counts as the link's.
 In virtual time, steps of up to 400 ms alone made no origin call its link full in 6 seeds. Steps of up to 100 ms with sockets of 208 kB cost a relay its seat in 12 of 12.
-`TestLossInABusyChildsSocketIsNotTakenForAFullLink` in `treesim` has that case, and is expected to fail. We do not know whether sockets overflowed in the real run.
+`TestLossInABusyChildsSocketIsNotTakenForAFullLink` in `treesim` has that case. We do not know whether sockets overflowed in the real run.
+
+A child now says in its reports when its own socket has overflowed, and its parent then counts no loss. The cost is that a link which is full at the same time is noticed later.
+
+**Open.** Nodes on loopback still called their links full in three [saturated runs](saturated-tournament-does-not-recover.md), all beside other work and without recovery.
+Those were not traced, and no test shows it. The delay of over 250 ms remains the candidate.
 
 **Test.** `TestBusyNodesDoNotTakeTheirLinksForFull` in `internal/sim/treesim`. [The journal](../tournament.md) has the runs on real processes.

@@ -89,3 +89,4 @@ These are seeds 1000 to 1399, three quarters of them with round trips of 40 ms, 
 The first 80 seeds misled: there the first change alone looked best. The peak must be forgotten at each cut. Without that it holds the rate from before the link narrowed, and as few as 4 edges played.
 
 The bug stays open, since 8% of the seeds still cost one edge its safe seat. Their cause was not traced.
+There has been no time to try probing with spare copies.
