@@ -87,7 +87,7 @@ type Edge struct {
 	reach         reach
 	reservations  reservations
 	serials       serials
-	replacing     sync.Mutex // see replacements
+	replacing     sync.Mutex // guards the seats' sessions, and which viewer replaces which
 	seekers       seekers
 	backedUp      streamCounts
 	reserve       atomic.Uint64 // the bits of a float64: the share of its room that is kept for viewers who fail over

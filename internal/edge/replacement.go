@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -12,7 +13,7 @@ import (
 // A seat never has more than two sessions that have connected, nor two for long, wherever they migrate.
 //
 // The offer may come more than once, if its answer was lost or it was sent to two doors. The latest is then the old session's partner
-// until one of them connects. That one is the heir, and any other that connects needs a seat of its own.
+// until one of them connects. Any other that connects needs a seat of its own.
 
 // overlap is one session's side of that. It is replaced, never changed.
 type overlap struct {
@@ -20,9 +21,10 @@ type overlap struct {
 	endsAt  mono.Time // zero for the newer session
 }
 
-// replacements is a session's record of the offers that replace it. The edge's replacing lock guards it.
-type replacements struct {
-	latest, heir *viewer
+// admitsBeside reports whether no connected session but the given one is on the seat. The caller holds the edge's replacing lock.
+func (s *seat) admitsBeside(old *viewer) bool {
+	s.sessions = slices.DeleteFunc(s.sessions, func(v *viewer) bool { return v.entry.left.Load() })
+	return !slices.ContainsFunc(s.sessions, func(v *viewer) bool { return v != old })
 }
 
 // replaceable returns the viewer of a session whose seat may be shared, or nil.
@@ -39,43 +41,40 @@ func (e *Edge) replaceable(session string) *viewer {
 	return old
 }
 
-// offerToReplace makes a session that has just been granted the partner of the one that it replaces, unless that has an heir.
+// offerToReplace makes a session that has just been granted the partner of the one that it replaces, unless another has connected first.
 func (v *viewer) offerToReplace(old *viewer) {
 	v.edge.replacing.Lock()
 	defer v.edge.replacing.Unlock()
-	if r := &old.entry.replacements; r.heir == nil || r.heir.entry.left.Load() {
+	if v.sharedSeat().admitsBeside(old) {
 		v.partnerWith(old)
 	}
 }
 
 // succeed settles, as a viewer connects, whether it shares the seat of the session that it was to replace.
 func (v *viewer) succeed() {
-	old := v.entry.replaces
-	if old == nil {
-		return
-	}
 	v.edge.replacing.Lock()
 	defer v.edge.replacing.Unlock()
-	v.entry.replaces = nil
-	if r := &old.entry.replacements; r.heir == nil || r.heir.entry.left.Load() {
-		r.heir = v
+	switch old := v.entry.replaces; {
+	case old == nil:
+	case v.seating.seat.admitsBeside(old):
 		v.partnerWith(old)
-		return
+	default:
+		v.overlap.Store(nil)
+		v.edge.roster.unshare(v)
 	}
-	v.overlap.Store(nil)
-	v.edge.roster.unshare(v)
+	v.entry.replaces, v.seating.seat.sessions = nil, append(v.seating.seat.sessions, v)
 }
 
 // partnerWith begins the overlap of two sessions, in place of any with an earlier offer.
 func (v *viewer) partnerWith(old *viewer) {
-	r := &old.entry.replacements
-	if r.latest == v {
+	earlier := old.entry.replacement
+	if earlier == v {
 		return
 	}
-	if r.latest != nil {
-		r.latest.lapse()
+	if earlier != nil {
+		earlier.lapse()
 	}
-	r.latest = v
+	old.entry.replacement = v
 	v.overlap.Store(&overlap{partner: old.session.ID()})
 	old.beginOverlap(&overlap{v.session.ID(), mono.Now().Add(signal.LongestOverlap)})
 	old.session.Do(func(mono.Time) { old.migration.cover.Changed() })

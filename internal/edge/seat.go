@@ -16,6 +16,7 @@ const checkAfter, checkEvery = 400 * time.Millisecond, 150 * time.Millisecond
 type seat struct {
 	holders   atomic.Int32
 	connected atomic.Int32 // those of them that have connected
+	sessions  []*viewer    // all that have connected on it, silent ones too; some may have ended
 }
 
 // seating is one session's hold on its seat.

@@ -106,3 +106,25 @@ func TestOfTwoReplacementsTheFirstToConnectSharesTheSeat(t *testing.T) {
 		})
 	}
 }
+
+func TestASpareReplacementCannotJoinASeatThatHasBeenPassedOn(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		f := newMigratingFleet(t)
+		viewerToken := f.token(token.Watch, "cup")
+		old := f.connect(viewerToken, dial.Options{}).Grant
+		query := func() string { return "?ticket=" + old.Ticket + "&replaces=" + path.Base(old.Location) }
+		spare := f.ask(viewerToken, query(), dial.Options{})
+		for range 2 {
+			next := testkit.Must(f.ask(viewerToken, query(), dial.Options{}).Connect(t.Context(), ample))
+			t.Cleanup(next.Abandon)
+			f.expect(f.do(http.MethodDelete, old.Location, ""), http.StatusOK, "")
+			time.Sleep(200 * time.Millisecond)
+			old = next.Grant
+		}
+		t.Cleanup(testkit.Must(spare.Connect(t.Context(), ample)).Abandon)
+		if time.Sleep(time.Second); f.edges[0].edge.Stats().Viewers != 2 {
+			t.Error("two lasting sessions share a seat")
+		}
+	})
+}

@@ -15,5 +15,7 @@ Found by: the simulation of far zones
 `TestALostZoneAt600MillisecondsCostsOnlyTime` requires of ten seeds that all are back within 10 s, that only a newcomer who is seated in another zone starts late, by two round trips at most, and that nothing else fails.
 Most late starts came from a cold connection between door and edge, which is [fixed](../far-zones.md#cold-connections) for up to 24 edges. The schedule `zones-full-at-home` covers that.
 
-**A refusal hid late starts.** In `zones-full-at-home`, doors say `unavailable` of far edges that have room, and that one refusal used to excuse the whole wait. Counted from their next offer, 3 to 8 of the 16 newcomers still take over 3 s, in four seeds of four. `TestKnownIssues/a-refusal-hides-a-far-start` is expected to fail, and the schedule must pass every other check. No fix was tried.
+**A refusal hid late starts.** In `zones-full-at-home`, doors say `unavailable` of far edges that have room, and that one refusal used to excuse the whole wait. Counted from their next offer, 3 to 8 of the 16 newcomers still take over 3 s, in four seeds of four. `TestKnownIssues/a-refusal-hides-a-far-start` is expected to fail, and the schedule must pass every other check.
+The cause is that a door gives a probe 600 ms, so an edge at that round trip counts as silent. Accepting its answer for 1.2 s ended those refusals in five seeds of five.
+That is not in the product yet. Without the refusal, a newcomer of the first seed starts after 3.2 s with no reason, which fails the schedule, and there was no time to trace that.
 The four newcomers of `zones-farthest-is-lost` meet it too, so `TestALostZoneAt600MillisecondsCostsOnlyTime` passes over that check for them. Its older checks are unchanged.
