@@ -108,9 +108,7 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		return nil, signal.Refuse(signal.UnsupportedCodec, "%v", err)
 	}
 	if request.Query.Get("audio") == hls.AAC.String() {
-		soon, cancel := context.WithTimeout(ctx, hls.MaxSegmentLength.Duration())
-		s.await(soon, (*hls.Stream).GoodMomentForAAC)
-		cancel()
+		s.await(ctx, (*hls.Stream).GoodMomentForAAC)
 	}
 	if offers[0].Rendition.IsVideo() {
 		offers = append(offers, p.commentaries(request, newest)...)

@@ -8,7 +8,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
-- [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
@@ -50,6 +49,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [A fleet with 2,000 streams did not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
+- [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
 - [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)

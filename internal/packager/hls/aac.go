@@ -8,6 +8,9 @@ import (
 // A browser's own player, which gets AAC, starts its first segments of audio and video together, whatever their timestamps say.
 // So AAC begins and is cut where the video is. Opus cannot be: all packagers must cut it alike, in whatever order they get audio and video.
 
+// nativeStart is how many whole segments before a live playlist's end Chromium's own player begins, with or without a keyframe.
+const nativeStart = 3
+
 // AddAAC takes what an encoder has made of the current publication's audio. Two encoders give different bytes, so each needs a name of its own.
 func (s *Stream) AddAAC(encoder string, sample cmaf.Sample) {
 	t := &s.tracks[AAC]
@@ -39,6 +42,7 @@ func (s *Stream) videoHasBegunSlot(position media.Position) bool {
 }
 
 // GoodMomentForAAC reports whether a player that now reads the playlists of video and AAC will find the same segments in both, because both have just begun one.
+// The segment at which it begins must also have a keyframe.
 func (s *Stream) GoodMomentForAAC() bool {
 	running := s.running()
 	if !s.Live() || s.AudioOnly() || running[len(running)-1].rendition != AAC {
@@ -52,6 +56,9 @@ func (s *Stream) GoodMomentForAAC() bool {
 		return true // with pictures so far apart, no better moment will come
 	}
 	if len(video.window) == 0 || len(audio.window) == 0 || video.window.last().number != audio.window.last().number {
+		return false
+	}
+	if first := len(video.window) - 1 - nativeStart; first >= 0 && !video.window[first].Independent && !video.window[first].isGap() {
 		return false
 	}
 	return len(audio.window.last().parts) == 0 || justOpened && sincePicture < minPartLength

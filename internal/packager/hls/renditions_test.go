@@ -119,3 +119,41 @@ func TestASlowStreamHasAGoodMomentForAACInEverySegment(t *testing.T) {
 		}
 	}
 }
+
+// longestWaitToJoin fails unless a browser's own player that joins at a good moment begins at a keyframe.
+func longestWaitToJoin(t *testing.T, group time.Duration) (longest time.Duration) {
+	t.Helper()
+	p, frames := newPackager(""), sent(1, group, 1, 60)
+	aac, goodAt := cmaf.AACInit.Silence(frames[0].Position, noon+70*media.Second), frames[0].Position
+	for _, frame := range frames {
+		for p.Add(frame); aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
+			p.AddAAC("encoder", aac[0])
+		}
+		if len(p.Offers()) == 0 || !p.GoodMomentForAAC() {
+			continue
+		}
+		longest, goodAt = max(longest, (frame.Position-goodAt).Duration()), frame.Position
+		whole := slices.DeleteFunc(p.playlist(mono.Start, 0).Segments, func(s hlstest.Segment) bool { return s.URI == "" })
+		if first := whole[max(len(whole)-3, 0)].URI; hlstest.Samples(t, p.fetch(first))[0].IsNonSyncSample {
+			t.Fatalf("with groups of %v, a player would begin at %s, which has no keyframe", group, first)
+		}
+	}
+	return max(longest, (frames[len(frames)-1].Position - goodAt).Duration())
+}
+
+func TestABrowsersOwnPlayerBeginsAtAKeyframe(t *testing.T) {
+	for _, group := range []time.Duration{2 * time.Second, 3 * time.Second, 4 * time.Second, 5 * time.Second, 8 * time.Second} {
+		if wait := longestWaitToJoin(t, group); wait > 8*time.Second {
+			t.Errorf("with groups of %v, an index would have to wait for %v", group, wait)
+		}
+	}
+}
+
+func TestABrowsersOwnPlayerCanJoinVeryLongGroups(t *testing.T) {
+	if testkit.ExpectFailure(t, "an index would have to wait") {
+		return
+	}
+	if wait := longestWaitToJoin(t, 10*time.Second); wait > 8*time.Second {
+		t.Errorf("an index would have to wait for %v", wait)
+	}
+}
