@@ -10,11 +10,20 @@ After a break of 1.2 to 2.8 s between senders, one or two of five players froze 
 
 ## The cause
 
-It is only partly traced. The break is listed as a gap. In one log, hls.js took that for an error, changed to AAC, and did not jump the hole.
+It is only partly traced. The break leaves a hole in the player's buffer, and is listed as gaps. The frozen players load the new segments, but do not jump the hole. hls.js jumps only if it has marked every entry in the hole as dealt with, which seems to depend on a race with the loading of parts.
+In some logs it also changes to AAC. That is not the cause: it freezes with `audio=opus` too.
 
 ## The fix
 
-None was tried. A slot without frames still takes a number, so it needs a segment in place of the gap.
+Two were tried with five players at each break, once with both codecs and once with Opus alone. Neither was kept.
+
+| Listing | Froze at break |
+|---|---|
+| As it is | 10 and 4 |
+| The last gap lasts 1 ms | 9 and 2 |
+| All gaps last 1 ms, and the segment before them takes their time | 9 and 3 |
+
+So the hole itself probably has to go, with silence and a still picture in its place. That was not tried. The still would repeat a picture in a live playlist, and packagers that had different amounts of the old sender would have to agree on it.
 
 ## The cost
 
