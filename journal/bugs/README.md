@@ -7,7 +7,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
-- [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
@@ -21,7 +20,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
-- [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
 - [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
@@ -39,6 +37,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
+- [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
+- [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)

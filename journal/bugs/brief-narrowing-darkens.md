@@ -21,3 +21,6 @@ Other newcomers lose their request or their handshake in the overflow itself, wh
 **Open.** That took the seeds in which a newcomer is dark from 10 of 12 to 29 of 48, most with one or two viewers. Gaps are as they were, in 18 of 48; we did not trace their packets.
 
 **Tests.** `TestAnOfferThatIsShedLosesItsSeatAndIsEndedOnceItConnects` in `edge`. `TestKnownIssues/a-brief-narrowing-darkens-a-few` is expected to fail.
+
+**A later try.** [The bound on a path's queue](deep-queue-keeps-collapsing.md) changes nothing here: of 32 seeds, 23 have a long gap, where 24 had, and 16 have a dark newcomer, as before.
+With a bound of 150 ms and quicker cuts, the dark newcomers fell to 11 seeds, but the gaps rose to 30. The edge sheds over half of its viewers about half a second after the path has widened, before any probe has tried it. Probing before shedding was not tried.

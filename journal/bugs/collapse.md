@@ -180,3 +180,11 @@ For 1.5 s after more connections have closed than media could yield to, repairs 
 | The present one | 0, 2 |
 
 The sample is small. In one seed of `tight-goodbyes`, 51 pictures now stand for over 1 s, where 7 did.
+
+## Floods, after the bound on a path's queue
+
+While a crowd swamped a path with a short queue and no limit, late reports of loss raised its estimate from 6,000 to 7,400 packets a second, which hid the overflow. An overflow under a crowd now raises no estimate.
+That ended the collapse in seed 2 of `collapse-movers`, which `TestKnownIssuesHideNoOtherFailure` runs. Without the condition on a crowd, the model's flood shed 226 viewers.
+
+`cold-flood` still fails a quarter of its seeds. Its cuts cut nothing for 2 s, since each adds the new requests back. Adding them only at the first cut left 16 failing seeds of 40, against 17.
+Taking 8% of loss for a swamped path left 15, as many as without. [The deep queue's file](deep-queue-keeps-collapsing.md) has the other schedules' figures.

@@ -47,3 +47,5 @@ When 200 Go viewers came within 0.2 s, over half heard `full` for their second o
 **Cost.** If its first door hangs and the fleet is full, `Watch` returns after 2.1 s, where it took 0.5 s.
 
 **Open.** The second offer is still refused, and still takes a place that another viewer's first could have had. Three places for each who may come were not tried. `a-sudden-kickoff-is-refused` has such clients.
+
+[The bound on a path's queue](deep-queue-keeps-collapsing.md) changes nothing here: `sudden-kickoff` failed the same 4 seeds of 12. There was no time to try a faster growth behind it.

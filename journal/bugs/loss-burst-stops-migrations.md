@@ -12,3 +12,6 @@ A migration may book only what an unstated path has been proved to carry, and th
 Six simulated runs did not show it. They had 130 to 180 viewers on two edges, of whom three quarters lost 2 to 6% of their packets at random for 8 s. The real runs also had bursts of loss, keyframe requests and busy cores.
 
 `scale/event-default-path` has the event's faults without `edge_rate`, on one machine. Its one run had 500 viewers on four cores, and passed with no viewer asking again. That is under a third of the sessions that the paused edge had in the smaller failed run, so it does not show that the bug is gone.
+
+**A try that failed.** We let our own clients migrate beyond the proven room, at the pace of offers, if no limit was known and no recent burst had met a queue. The test's schedule went from 8 failing seeds of 8 to none.
+But a narrow path with a queue of 20 ms can look the same. `collapse-kill-one` then broke P5 or P6 in 2 seeds of 2, and `narrow-backup` failed 1 of 8, where both had passed all.

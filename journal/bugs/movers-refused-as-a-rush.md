@@ -31,3 +31,5 @@ The simulation's `movers-overfill-an-unknown-path` shows it, and is expected to 
 | 3 | 600 | 3.6 s | 8.1 s |
 
 **Test.** `TestAPathWithNoKnownLimitTakesAllOfADeadEdgesViewersAtOnce` in `internal/edge/overload`. Without the fix, it is refused at 50 viewers.
+
+[The bound on a path's queue](deep-queue-keeps-collapsing.md) changes nothing here, since that queue is short: `cold-movers` failed 4 seeds of 4 with and without it. There was no time for another try.

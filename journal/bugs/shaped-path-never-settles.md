@@ -28,3 +28,5 @@ On processes, in one run: 2 rounds of shedding in those 35 s, and none of the 52
 **Open.** The first overflow remains, and so does one after each hold, since only seats can show that a shaper has gone. Each sends the newest viewers away. `--max-mbit` prevents both.
 
 **Tests.** The schedule `token-bucket`. `a-shaped-path-overflows-again` is expected to fail.
+
+[The bound on a path's queue](deep-queue-keeps-collapsing.md) does not help, since the seats are given while the bucket still hides the queue. `long-token-bucket` failed 8 seeds of 8 with and without it. There was no time for seats that can be taken back.
