@@ -145,3 +145,29 @@ func TestAPackagerThatRestartsDuringABreakDoesNotEndTheReplay(t *testing.T) {
 		}
 	})
 }
+
+func TestARecorderCountsAStreamThatCameAndWentDuringACut(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, "the stream is neither stored nor counted") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		origin := c.add("origin", "origin")
+		c.add("edge", "edge")
+		path := newTap(origin.self.Link)
+		n := c.add("packager", "packager", func(config *Config) {
+			config.Via, config.Record = map[string]string{"origin": path.address}, t.TempDir()
+		})
+		path.cut = true
+		sender := c.send(origin, senders.Config{})
+		time.Sleep(10 * time.Second)
+		sender.Close()
+		time.Sleep(5 * time.Second)
+		path.cut = false
+		time.Sleep(15 * time.Second)
+		if stats := n.packager.Stats().Recording; stats.LostFrames+stats.Stored == 0 {
+			t.Error("the stream is neither stored nor counted")
+		}
+	})
+}

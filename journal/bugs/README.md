@@ -50,6 +50,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A fleet with 2,000 streams did not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
 - [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
+- [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
 - [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
@@ -183,7 +184,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One cut link darkened the viewers of a stream that still reached every edge](cut-darkens-other-streams.md)
 - [A cut edge connects a viewer without backups](cut-edge-connects-without-backups.md)
 - [A frame that its sender cut short went out as whole](cut-frame.md)
-- [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
 - [A restarted packager ends the replay of an event that goes on](restarted-packager-ends-a-replay.md)
 - [A long recording is slow to replay, and loses to a short one](every-request-parses-the-recording.md)
 - [A replay has other numbers while retention rewrites it](sweep-shifts-a-replays-numbers.md)

@@ -1,7 +1,7 @@
 # A recording loses frames uncounted if the sender changes or ends meanwhile
 
 Ids: soak-5 of 872eb005
-State: fixed
+State: partly fixed
 Found by: a model tester, on the operator's tools
 
 ## How it showed
@@ -23,4 +23,4 @@ The death of an origin whose stream nobody continues within 10 s now counts too.
 
 ## The test
 
-`TestARecorderCountsWhatItMissesAtTheEndOrStartOfAPublication` and `TestATakeoverIsNoLossOfTheRecorders` in `internal/node`.
+`TestARecorderCountsWhatItMissesAtTheEndOrStartOfAPublication` and `TestATakeoverIsNoLossOfTheRecorders` in `internal/node`. `TestARecorderCountsAStreamThatCameAndWentDuringACut` there is expected to fail.
