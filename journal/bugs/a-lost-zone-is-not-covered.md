@@ -1,5 +1,7 @@
 # No backup covers the sessions of a zone that is lost whole
 
+Ids: N27 of f187c207
+
 State: open
 
 Found by: `faults/far-zones`

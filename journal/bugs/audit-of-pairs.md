@@ -1,5 +1,7 @@
 # The audit's pairs of faults still have findings
 
+Ids: N85 of f187c207
+
 State: open
 
 Found by: the audit's `TestFaultsInPairs`

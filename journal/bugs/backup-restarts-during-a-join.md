@@ -1,5 +1,7 @@
 # A backup that restarts during a viewer's join never stands by again
 
+Ids: N31, N92 of f187c207
+
 State: fixed
 
 In `scale/breadth` [with 400,000 viewers](../four-hundred-thousand.md), 3 of 65,062 failovers broke P5. Two were stock clients that had been admitted within 0.1 s before one of their backups was killed and restarted.

@@ -1,6 +1,6 @@
 # A sender that waited to go on air kept movers from their keyframe
 
-Ids: recheck-5
+Ids: recheck-5; N43 of f187c207
 
 State: partly fixed
 

@@ -1,6 +1,6 @@
 # A path that narrows for a second leaves a few viewers dark for over 3 s
 
-Ids: none
+Ids: none; N57 of f187c207
 
 State: partly fixed
 

@@ -1,6 +1,6 @@
 # The budget for repairs took every uplink for a full one
 
-Ids: frames-1, frames-3
+Ids: frames-1, frames-3; N37 of f187c207
 
 State: partly fixed
 

@@ -1,6 +1,6 @@
 # One burst of loss in its handshake made a browser leave a healthy edge
 
-Ids: lab-moves, edgy-1
+Ids: lab-moves, edgy-1; N8 of f187c207
 
 State: partly fixed
 

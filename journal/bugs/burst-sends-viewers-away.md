@@ -1,6 +1,6 @@
 # A passing burst of the bitrate sent viewers away
 
-Ids: fleet-3
+Ids: fleet-3; N56 of f187c207
 
 State: partly fixed
 

@@ -1,5 +1,7 @@
 # A busy edge gives our reconnecting clients no backups
 
+Ids: N25 of f187c207
+
 State: fixed
 
 Found by: `faults/edge-cut-from-viewers`

@@ -1,6 +1,6 @@
 # A crowd took the picture from those who were watching
 
-Ids: load-2, load-3, K22, K25
+Ids: load-2, load-3, K22, K25; N48, N58, N61, N81 of f187c207
 
 State: partly fixed
 

@@ -1,6 +1,6 @@
 # A sudden crowd overfilled the processor of a lightly loaded edge
 
-Ids: none
+Ids: none; N60 of f187c207
 
 State: partly fixed
 

@@ -1,5 +1,7 @@
 # Some viewers of an edge whose calls are cut ask again
 
+Ids: N28 of f187c207
+
 State: open
 
 Found by: `faults/door-cut-off`

@@ -1,5 +1,7 @@
 # A session that is handed over before its first frame waits for a new keyframe
 
+Ids: N23 of f187c207
+
 State: fixed
 
 Found by: [the outside check](../outside-check.md)

@@ -1,5 +1,7 @@
 # A session did not migrate if its edge and its first backup failed together
 
+Ids: N32 of f187c207
+
 State: partly fixed
 
 A session was in a pact with one backup at a time. If both edges failed within about 0.4 s, the second backup had neither the keys nor a bound on the indexes, and did nothing.

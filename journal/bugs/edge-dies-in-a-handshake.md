@@ -1,5 +1,7 @@
 # An edge that dies during a handshake leaves a stock client with nothing
 
+Ids: N11, N12 of f187c207
+
 State: partly fixed
 
 Found by: the headline scenario with stock clients

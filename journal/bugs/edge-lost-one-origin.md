@@ -1,6 +1,6 @@
 # An edge that had lost only the origin that mattered kept its viewers, dark
 
-Ids: tree-1, record-1, gates-5
+Ids: tree-1, record-1, gates-5; N83 of f187c207
 
 State: partly fixed
 

@@ -1,5 +1,7 @@
 # A failover waits behind an earlier keyframe request
 
+Ids: N9 of f187c207
+
 State: open
 
 Found by: the design of [migration](../migration.md)

@@ -1,6 +1,6 @@
 # ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost
 
-Ids: K15
+Ids: K15; N45 of f187c207
 
 State: partly fixed
 

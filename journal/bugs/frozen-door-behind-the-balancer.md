@@ -1,6 +1,6 @@
 # Behind haproxy, a frozen door costs a stock viewer over 3 s
 
-Ids: shift-7
+Ids: shift-7; N63 of f187c207
 
 State: open
 

@@ -1,6 +1,6 @@
 # On a full core or link, the newest viewers stand for a moment
 
-Ids: K18, K23
+Ids: K18, K23; N52 of f187c207
 
 State: partly fixed
 

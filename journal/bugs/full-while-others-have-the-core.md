@@ -1,5 +1,7 @@
 # An edge said `full` because other work had its cores for a second
 
+Ids: N82 of f187c207
+
 State: partly fixed
 
 **How it showed.** In a run of `scale/event` with 400,000 viewers, one door told 12 newcomers `full` within 0.3 s, at the end of the surge. Each of its two edges used about 1.1 cores for three shards.

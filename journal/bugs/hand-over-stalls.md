@@ -1,6 +1,6 @@
 # A viewer stood for seconds in being handed over
 
-Ids: none
+Ids: none; N20 of f187c207
 
 State: partly fixed
 

@@ -1,5 +1,7 @@
 # A heal freezes the viewers who had the primary throughout
 
+Ids: N39 of f187c207
+
 State: open
 
 Found by: a model tester (two encoders on real processes)

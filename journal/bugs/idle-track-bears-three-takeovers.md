@@ -1,5 +1,7 @@
 # A session with an idle track does not survive a fourth takeover
 
+Ids: N34 of f187c207
+
 State: open
 
 Found by: the design of [returning sessions](../returning-sessions.md), and a model tester (history-19 of f187c207)

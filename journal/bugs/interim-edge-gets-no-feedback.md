@@ -1,5 +1,7 @@
 # An edge that serves a stock client in the interim repairs nothing
 
+Ids: N16, N17 of f187c207
+
 State: partly fixed
 
 Found by: the design of [returning sessions](../returning-sessions.md)

@@ -1,5 +1,7 @@
 # A viewer whose zone is lost can take over 5 s to join one that is 600 ms away
 
+Ids: N68, N69 of f187c207
+
 State: open
 
 Found by: the simulation of far zones

@@ -1,5 +1,7 @@
 # A keyframe that comes within a dead edge's lease is passed over
 
+Ids: N14 of f187c207
+
 State: open
 
 Found by: the design of migration

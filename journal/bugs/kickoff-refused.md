@@ -1,6 +1,6 @@
 # A kickoff at an edge with a few viewers was refused for some seconds
 
-Ids: K17, rush-2
+Ids: K17, rush-2; N47 of f187c207
 
 State: partly fixed
 

@@ -1,5 +1,7 @@
 # A zone that fails over across a long, lossy link runs over 1 s behind live
 
+Ids: N70 of f187c207
+
 State: partly fixed
 
 Found by: `faults/far-zones`

@@ -1,6 +1,6 @@
 # A browser may stand or stay black after an unlucky start
 
-Ids: K32
+Ids: K32; N7, N64 of f187c207
 
 State: partly fixed
 

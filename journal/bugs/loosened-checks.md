@@ -1,6 +1,6 @@
 # Checks were loosened after they failed, or could not fail
 
-Ids: K41
+Ids: K41; N38 of f187c207
 
 State: partly fixed
 

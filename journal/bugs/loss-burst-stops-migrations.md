@@ -1,5 +1,7 @@
 # After viewers' own loss, a backup on an unstated path refuses our clients
 
+Ids: N18 of f187c207
+
 State: open
 
 In `scale/event` without `edge_rate`, an edge is paused 10 s after all viewers have lost 2% of their packets. In both runs on real machines, its backup refused all of our own clients as `queued: the edge's path is booked`:

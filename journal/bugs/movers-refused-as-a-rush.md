@@ -1,6 +1,6 @@
 # A nearly empty edge refused a dead edge's viewers as a rush
 
-Ids: fleet-1
+Ids: fleet-1; N19 of f187c207
 
 State: partly fixed
 

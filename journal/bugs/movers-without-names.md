@@ -1,5 +1,7 @@
 # A mover without names passed over keyframes
 
+Ids: N26 of f187c207
+
 State: partly fixed
 
 Found by: the audit, whose clients move with `after=` alone

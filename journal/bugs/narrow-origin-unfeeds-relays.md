@@ -1,5 +1,7 @@
 # One origin's narrow uplink left both relays unfed
 
+Ids: N76 of f187c207
+
 State: fixed
 
 Found by: a few more bytes in each offer, which gave `TestOneOriginsBadUplinkDisturbsNoOtherStream` other runs

@@ -1,5 +1,7 @@
 # A frame came just over 1 s late when a relay's uplink narrowed
 
+Ids: N74 of f187c207
+
 State: fixed
 
 Found by: [the outside check](../outside-check.md)

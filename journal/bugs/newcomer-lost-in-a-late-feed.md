@@ -1,5 +1,7 @@
 # A stock client that joins while its edge's feed is late can lose its video for good
 
+Ids: N93 of f187c207
+
 State: open
 
 This happened to one viewer in [the second final run of 400,000](../four-hundred-thousand.md). It connected at 24.2 s, got three frames of its main stream, and got no audio or video after 25.1 s.

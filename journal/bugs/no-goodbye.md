@@ -1,6 +1,6 @@
 # A sender that takes no keyframe requests got no goodbye
 
-Ids: K16
+Ids: K16; N35 of f187c207
 
 State: partly fixed
 

@@ -1,6 +1,6 @@
 # The player's offers all went into one dead HTTP/2 connection
 
-Ids: senders-8
+Ids: senders-8; N65 of f187c207
 
 State: partly fixed
 

@@ -1,6 +1,6 @@
 # Stopping a sender just after starting its successor stops the picture for a group
 
-Ids: order-4
+Ids: order-4; N36 of f187c207
 State: partly fixed
 Found by: a model tester (the fixes to order and takeovers)
 

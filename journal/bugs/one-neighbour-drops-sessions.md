@@ -1,5 +1,7 @@
 # A zone's only other edge drops sessions that would fit it 2 s later
 
+Ids: N15 of f187c207
+
 State: partly fixed
 
 **How it showed.** `scale/lost-machines` has two edges in each zone. When one with about 920 viewers lost power, the other took over 300, passed 400 on to the other zone, and dropped 220 of our own clients as

@@ -1,5 +1,7 @@
 # An origin that fails with an open permit stops keyframe requests for 33 s
 
+Ids: N78 of f187c207
+
 State: open
 
 Found by: the design of [permits](../permits.md#an-origin-that-fails-with-an-open-permit)

@@ -1,5 +1,7 @@
 # With every origin down, edges work harder than they did sending
 
+Ids: N55 of f187c207
+
 State: partly fixed
 
 Found by: `faults/origin-all-down`

@@ -1,5 +1,7 @@
 # A paused edge's viewers lose more audio than a dead one's
 
+Ids: N10 of f187c207
+
 State: open
 
 Found by: `faults/edge-migrate`

@@ -1,5 +1,7 @@
 # A stock HLS player stops if the sender changes while a packager is lost
 
+Ids: N67 of f187c207
+
 State: open
 
 Found by: the design of [lineages](../hls-lineages.md#cost)

@@ -1,6 +1,6 @@
 # On a poor link, a picture stands or runs late
 
-Ids: load-1, K30
+Ids: load-1, K30; N1, N2, N6, N80 of f187c207
 
 State: partly fixed
 

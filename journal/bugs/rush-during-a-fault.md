@@ -1,6 +1,6 @@
 # A rush of viewers during a fault is sometimes answered late or wrongly
 
-Ids: none
+Ids: none; N49 of f187c207
 
 State: partly fixed
 

@@ -1,6 +1,6 @@
 # A second encoder was taken for a restart of the first
 
-Ids: leads-3 of f187c207
+Ids: leads-3 of f187c207; N79 of f187c207
 
 State: fixed
 

@@ -1,6 +1,6 @@
 # Failures that were seen once, and not traced
 
-Ids: K33
+Ids: K33; N84, N86, N88, N89, N90, N91, N94 of f187c207
 
 State: open
 

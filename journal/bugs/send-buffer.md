@@ -1,6 +1,6 @@
 # Some peers fill the send buffer that all share
 
-Ids: doors-11, K8
+Ids: doors-11, K8; N62 of f187c207
 
 State: partly fixed
 

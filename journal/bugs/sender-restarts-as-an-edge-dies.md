@@ -1,5 +1,7 @@
 # Viewers skip a trail if their sender restarts as their edge dies
 
+Ids: N21 of f187c207
+
 State: open
 
 Found by: the audit's `TestFaultsInPairs`

@@ -1,5 +1,7 @@
 # A crowd of senders stalled the other origins
 
+Ids: N72 of f187c207
+
 State: partly fixed
 
 Found by: the scenario `tournament`

@@ -1,6 +1,6 @@
 # On a path shaped by a token bucket, a full edge never settled
 
-Ids: crowd-2
+Ids: crowd-2; N46 of f187c207
 
 State: partly fixed
 

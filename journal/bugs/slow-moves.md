@@ -1,6 +1,6 @@
 # A mover waits too long for a keyframe
 
-Ids: K28, K29
+Ids: K28, K29; N22, N29, N77 of f187c207
 
 State: open
 

@@ -1,6 +1,6 @@
 # When an encoder's picture stops, a standby that trails stops its sound
 
-Ids: mark-5
+Ids: mark-5; N42 of f187c207
 
 State: fixed
 

@@ -1,6 +1,6 @@
 # A sender whose picture had stopped lost its sound when it published again
 
-Ids: ledger-1, ticks-1, ticks-2, ticks-3, ticks-7, last-2, owed-3, stamp-1, mark-2, mark-3
+Ids: ledger-1, ticks-1, ticks-2, ticks-3, ticks-7, last-2, owed-3, stamp-1, mark-2, mark-3; N44 of f187c207
 State: partly fixed
 Found by: model testers (the core, with a record; the later fixes)
 

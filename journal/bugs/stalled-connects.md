@@ -1,6 +1,6 @@
 # The picture is slow to return from a long outage behind one address
 
-Ids: pages-4
+Ids: pages-4; N66 of f187c207
 State: open
 Found by: a model tester (pages)
 

@@ -1,5 +1,7 @@
 # A truly stated path froze its viewers after a failover
 
+Ids: N30 of f187c207
+
 State: fixed
 
 Found by: 300 seeds of `stated-death`

@@ -1,5 +1,7 @@
 # A stock client that is not heard for 1.2 s freezes for over 3 s
 
+Ids: N5 of f187c207
+
 State: fixed
 
 This alone failed `scale/event` [with 200,000 viewers and with 240,000](../four-hundred-thousand.md), at one viewer each. Both were stock clients on the thin link, which loses 1% in bursts of four packets. Their video froze for 3.4 and 3.2 s,

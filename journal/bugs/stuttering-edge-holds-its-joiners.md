@@ -1,5 +1,7 @@
 # An edge that stalls again and again holds its joining stock clients
 
+Ids: N24 of f187c207
+
 State: open
 
 Found by: [the outside check](../outside-check.md)

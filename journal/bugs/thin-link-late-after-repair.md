@@ -1,5 +1,7 @@
 # On a busy edge, viewers on thin links ran over 1 s late
 
+Ids: N3 of f187c207
+
 State: partly fixed
 
 **How it showed.** In `scale/event`, viewers with a link of 3.5 Mbit/s ran 1.0 to 1.5 s behind live with no stall before it, which breaks P6. The run of 400,000 had 201 such violations.

@@ -1,5 +1,7 @@
 # Busy nodes took their links for full
 
+Ids: N71 of f187c207
+
 State: partly fixed
 
 Found by: the scenario `tournament`

@@ -1,6 +1,6 @@
 # A full parent's trial of one more child stalls those that it feeds
 
-Ids: K26
+Ids: K26; N75 of f187c207
 
 State: partly fixed
 

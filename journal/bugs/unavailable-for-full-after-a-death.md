@@ -1,5 +1,7 @@
 # Doors say `unavailable` for `full` just after an edge has died
 
+Ids: N54 of f187c207
+
 State: fixed
 
 **How it shows.** An edge dies while the others are out of processor time. For about a second, doors give the wrong reason.

@@ -1,6 +1,6 @@
 # One unreadable picture at a layer switch in a hidden tab
 
-Ids: K10
+Ids: K10; N87 of f187c207
 State: open
 Found by: browser-failover.md
 

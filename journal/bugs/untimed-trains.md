@@ -1,6 +1,6 @@
 # An edge on loopback said `full` to joiners on jittery links
 
-Ids: none
+Ids: none; N51 of f187c207
 
 State: partly fixed
 

@@ -1,5 +1,7 @@
 # A session that migrates just after it connects is missing from the broadcast's total
 
+Ids: N13 of f187c207
+
 State: open
 
 Found by: [the outside check](../outside-check.md), and a model tester (history-12 of f187c207)
