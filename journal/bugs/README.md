@@ -34,6 +34,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
+- [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 
 ## Partly fixed
 

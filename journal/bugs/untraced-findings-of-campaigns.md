@@ -18,3 +18,4 @@ Model testers also left these leads. A lone origin refused senders for 5 s as ha
 7.1 AAC by RTMP ended a feed. One replay lacked 17 stored pictures after both layers had paused. By its code, the player drops a refusal that comes after its search was called off.
 
 Thirteen more campaigns at 872eb005, with far zones, TCP and ICE restarts, showed no damaged or repeated frame, no excess keyframe request and no missed revocation. Those testers' leads are not traced either. Edges went on dialling stopped relays, and their goroutines rose from 80 to 150 over 60 replacements. Origins of two releases sent `takeover` after `ended`. Stalls of a sender twice cost confirmed messages. GStreamer 1.22's `playbin` played no HLS. A far zone had a gap of 5.5 s after two faults.
+A ladder's feed of one slide in 3 s was ended as over 2 s behind. Distant stock viewers lost frames after ICE restarts. `faults/bad-viewers` missed its limit on memory at 300 viewers, and `e2e/upgrade` failed once on a busy machine, with its output lost.
