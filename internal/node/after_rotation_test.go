@@ -58,6 +58,18 @@ func moveAfterARotation(t *testing.T, newDoor bool) {
 
 func TestOurClientsOutlastARollingRestartAfterARotation(t *testing.T) {
 	t.Parallel()
+	restartAfterARotation(t, 2*time.Second)
+}
+
+// Until the edges have met, our clients get no backups.
+func TestAFleetsFirstViewersOutlastARollingRestartAfterARotation(t *testing.T) {
+	t.Parallel()
+	if !testkit.ExpectFailure(t, `a viewer ended: .*unauthorized`) {
+		restartAfterARotation(t, 0)
+	}
+}
+
+func restartAfterARotation(t *testing.T, joinAfter time.Duration) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		door := c.add("origin", "origin")
@@ -70,7 +82,7 @@ func TestOurClientsOutlastARollingRestartAfterARotation(t *testing.T) {
 			addEdge(i)
 		}
 		c.publish(door, "game", 0)
-		time.Sleep(2 * time.Second) // until the edges have met, our clients get no backups
+		time.Sleep(joinAfter)
 		ended := make(chan error, 3)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()

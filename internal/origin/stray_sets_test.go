@@ -1,6 +1,11 @@
 package origin
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"spillway.example/spillway/internal/base/testkit"
+)
 
 func TestNoPictureGoesOutWithThePPSOfADroppedFrame(t *testing.T) {
 	for _, setsOnce := range []bool{false, true} {
@@ -23,4 +28,45 @@ func TestNoPictureGoesOutWithThePPSOfADroppedFrame(t *testing.T) {
 			}
 		}
 	}
+}
+
+// strayAt is the frame that sendAStraySPS replaces.
+const strayAt = group + 2
+
+// sendAStraySPS sends four groups. One damaged packet in them reads as another SPS, and the start of a keyframe.
+func (c *camera) sendAStraySPS() {
+	for n := range 4 * group {
+		units, at := c.shoot()
+		payloads := cut(units...)
+		if n == strayAt {
+			payloads[0] = []byte("'000\xd9 A\x050\x00\x00\x01%000")
+		}
+		c.send(at, true, payloads...)
+		c.wait()
+	}
+	c.rest()
+}
+
+func TestAStraySPSCostsOneGroupIfSetsAreRepeated(t *testing.T) {
+	c := newCamera(t, 1, 300)
+	c.sendAStraySPS()
+	c.wantOwnSets()
+	c.wantAllBut(strayAt, 2*group)
+}
+
+// See journal/bugs/stray-sps-stops-video.md.
+func TestAStraySPSCostsOneGroupIfSetsAreSentOnce(t *testing.T) {
+	if testkit.ExpectFailure(t, "no picture follows the damaged packet") {
+		return
+	}
+	c := newCamera(t, 1, 300)
+	c.setsOnce = true
+	if c.sendAStraySPS(); slices.Contains(c.delivered, -1) {
+		testkit.Unexpected(t, "a damaged picture is among %v", c.delivered)
+	}
+	if slices.Max(c.delivered) == strayAt-1 {
+		t.Fatal("no picture follows the damaged packet")
+	}
+	c.wantOwnSets()
+	c.wantAllBut(strayAt, 2*group)
 }

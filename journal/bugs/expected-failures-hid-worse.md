@@ -16,3 +16,6 @@ The worst were in `cold-movers`, where over half of the viewers are refused in a
 **Cost.** Three more runs of each of those schedules, which take about two minutes of one core. A second failure that is rare can still go unseen, as it can in any schedule with few seeds.
 
 **Test.** `TestOnlyTheStatedFailureIsExpected` in `internal/base/testkit`, and `TestKnownIssuesHideNoOtherFailure` in `internal/sim`.
+
+**Review.** A model reviewer who did not write the change tried the two entries that were added to `sideEffects` after they had failed. The long gap of `an-overstated-path-freezes-its-viewers` is no longer excused, as 30 seeds pass without it.
+The late start of `collapse-movers` still is, so that check is looser than it first was. Eight seeds pass without it, which is too few to show that it has gone.

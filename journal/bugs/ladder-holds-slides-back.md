@@ -16,3 +16,5 @@ That ffmpeg at first probed its input like the other, which takes a dozen pictur
 **Cost.** A source that turns to slides has three held back until its group has ended. It then gets a new ffmpeg, which freezes the video briefly.
 
 **Tests.** `TestALadderHoldsNoSlideBack` and `TestASourceThatTurnsToSlidesAndBackGetsANewChildEachTime`.
+
+**Review.** A model reviewer who did not write the change found `TestALadderHoldsNoSlideBack` stricter than the test that it replaced. It sends 6 slides and not 20, but at three rates, and none may be held back.

@@ -62,7 +62,7 @@ A model reviewer listed 26 checks that were weakened between 0f49a61 and f187c20
 | 12 | `queued` needed one admission, and had no bound | Tightened. The audit asks for the declared rate. The lab and the simulation allow only the time that those ahead take at that rate. The declared rate itself stays, since it is what the manual promises | All seeds. The audit's test had no false reason in 21 runs under load; in one, a request timed out |
 | 13 | The audit looks at a gap's first second | Right for a sender that cannot be asked, whose freeze is [a bug with its own test](movers-without-names.md). Restored for any other. A later fault also no longer lengthens the wait for a keyframe | 20 short runs; none has such a freeze |
 | 14 | A paused edge's viewers got 430 ms more | The first limit stands beside it for audio, as [an expected failure](paused-edge-costs-more-audio.md). The allowance applies only to a viewer who migrates from a paused edge, and video's has the same cause | 10 seeds of 10 fail 500 ms |
-| 15 | `FuzzOneBadPacket` skipped a PPS | Restored earlier: it now allows only that no frame follows. That cost had no known issue, and has one now | With `-fuzz`, it finds the same stop for an SPS in 8 s |
+| 15 | `FuzzOneBadPacket` skipped a PPS | Restored earlier: it now allows only that no frame follows. That cost had no known issue, and has one now | With `-fuzz`, it found [the same stop for an SPS](stray-sps-stops-video.md) in 8 s |
 | 16 | A schedule lost 13% of its viewers | Restored | 30 seeds pass |
 | 17 | `one-layer-core-slows` became an expected failure | Confirmed: the check is unchanged, and the three seeds had passed by luck. Its first seeds must now pass every other check | 5 seeds of 10 fail, in that way alone |
 | 18 | A lost zone's test passes over one late start | Confirmed: the schedule bounds that start itself. Late starts at that distance are now [an expected failure](join-across-600-ms.md) too | 10 seeds; one has a late start |
@@ -74,3 +74,11 @@ A model reviewer listed 26 checks that were weakened between 0f49a61 and f187c20
 | 24 | A migration during cut calls is not needless | Right. An edge that cannot renew its leases must stop, or two edges would use one SRTP index. Only a migration from that edge is excused, and P6 holds its gap | `TestOnlyAMigrationIsNeededWhenAnEdgesCallsAreCut` |
 | 25 | Viewers resume TLS; `processor-2x` ran smaller | Resuming is right, as browsers do it. `processor-2x` still has 440 viewers in its file, so the smaller runs are no pass of it | Read only |
 | 26 | Five smaller limits | Restored: 0.2 s of watch time, and 40 edges for 12 s. The window keeps its 4 s: it opens by one for each prompt offer, so 64 offers in 2 s leave no margin for the order of simultaneous events. The 460 lowered viewers are an expected failure, above. The lone viewer keeps 5 s, which is P5's own limit | The two pass, the first in 60 runs. With 2 s restored, about one run in eight failed, as with 63 for 64. The lone viewer takes 4.62 s in one seed |
+
+**Review.** A model reviewer who did not write the change compared the other tests and judges with those of 872eb005. No test that passed at f187c207 has become an expected failure under its name, and no scenario of that release has changed.
+
+- `TestSeats` raced its own goodbye. It now waits for the reply to that, and keeps its 50 ms.
+- The test of the window is as it was at f187c207, with 4 s. That is looser than its first form, which does not pass steadily.
+- CI runs the audit with `-untimed`, so there its judge fails only on P1, P2 or a wrong stream. That passes over a real regression: a drain now freezes a stock encoder's viewers for over 3 s, and `TestTheTreeFails` fails on that without the flag. It passed at f187c207.
+- `default-trail-takeover` adds the trail to every limit on a gap. The same schedule with the plain limits stands beside it as an expected failure.
+- The simulation's check of `busy` is stricter, but for one case. An edge's path now bears it out at 65% and not 75%, and so do its seats, if that edge is the door or the offer waited for a second.

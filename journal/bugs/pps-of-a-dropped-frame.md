@@ -19,4 +19,4 @@ Found by: a model tester (leads)
 **Review.** A model reviewer who did not write the change found `FuzzOneBadPacket` stricter than before. Its one early return covers only inputs that it used to skip.
 
 A second reader ran it with `-fuzz`, and it failed after 8 s. The packet `'000\xd9 A\x050\x00\x00\x01%000`, in place 1 and with the sets sent once, is a well-formed SPS and a keyframe's slice. No frame follows it.
-That is the cost above, for an SPS. No wrong frame went out. The test was left as it is, and the cost is now a known issue.
+That is the cost above, for an SPS. No wrong frame went out. The test was left as it is, and the cost is now [a known issue](stray-sps-stops-video.md).

@@ -17,3 +17,6 @@ The seat itself now lists its connected sessions, and admits one only beside the
 **Cost.** None.
 
 **Test.** `TestAReplacementWhoseAnswerWasLostCanBeRepeated` and `TestOfTwoReplacementsTheFirstToConnectSharesTheSeat`.
+
+**Review.** A model reviewer who did not write the change accepted that the second session of `TestASeatedViewerKeepsItsSeatForOtherStreamsButNeverHasTwo` connects. The old form required the bug, and the refusals that follow are unchanged.
+That left repeats which connect late unchecked, until `TestASpareReplacementCannotJoinASeatThatHasBeenPassedOn`.

@@ -34,4 +34,4 @@ The first needs another request, or a sender that makes keyframes only when aske
 ## With permits
 
 [Permits](../permits.md) replace the estimates. A request without a receipt counts as on its way for 30 s, and the manual requires a sender to answer checks.
-`TestALoneSenderNeedsNoVotersAndWaitsForEachReceipt` and `TestASenderThatAnswersNoChecksIsAskedOnceInEachLapse` in `origin/permit` replace the tests in `keyframe`.
+`TestALoneSenderNeedsNoMajorityAndWaitsForEachReceipt` and `TestASenderThatAnswersNoChecksIsAskedOnceInEachLapse` in `origin/permit` replace the tests in `keyframe`.

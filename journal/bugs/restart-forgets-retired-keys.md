@@ -13,3 +13,5 @@ Found by: a model tester of recordings, HLS and the gateway (reel-7)
 **Cost.** f187c207 refuses that key, so a stock player that falls back to such a packager during an upgrade must start again.
 
 **Tests.** `TestAPublicPlayerKeepsItsKeyThroughARotationAndARestart`, which was an expected failure, and `TestOnlyAPublicPackagerTakesThePublicKey`.
+
+**Review.** A model reviewer who did not write the change accepted the comparison with the key from before the rotation, which is the one that a player holds. It is at least as strict.

@@ -18,3 +18,6 @@ Keeping the last picture for new edges was dropped on paper. It takes the whole 
 **Cost.** Such a sender is asked for as long as it sends no keyframe. A new edge refuses its viewers for those 3 s, and they get no still of the last picture.
 
 **Tests.** `TestAnEdgeAsksForTheKeyframeOfAStillPicture` and `TestANewEdgeServesTheAudioOfAStreamWhoseCameraHasGone`.
+
+**Review.** A model reviewer who did not write the change found that the test of the audio asks for less than the expected failure that it replaced, which wanted the last picture.
+`TestANewEdgeHasAPictureOfAStreamWhoseCameraHasGone` is back beside it, still expected to fail, and the missing still is a known issue.

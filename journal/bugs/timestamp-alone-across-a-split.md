@@ -24,3 +24,6 @@ So only a skip at every nameless failover could cover it, which would add 2.5 s 
 
 **Tests.** `TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice`, `TestAViewerWithATimestampAloneSeesNothingTwiceBetweenSidesThatNeverMet` and `TestATimestampThatFallsOnNoFrameIsTakenForAnotherSides`.
 `TestATimestampFromAnUnknownSideWithAnotherClockRepeatsNothing` is expected to fail.
+
+**Review.** A model reviewer who did not write the change found that the test of sides that never met now tells its edges of a voter that they have not met, as `HasStrangers` does in a real node.
+It therefore covers less. The two tests with `crossUnnoticed` cover edges that have no such sign, and one of them is the expected failure.

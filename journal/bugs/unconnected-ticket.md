@@ -17,3 +17,5 @@ Found by: a model tester (access)
 **Test.** `TestAnEdgeKnowsWhichOffersNeverConnected` in `edge`, which had expected the wrong answer for an offer that still waits.
 
 **Review.** A model reviewer who did not write the change accepted the new answer in that test: the old one was the bug. Its other three offers are judged as before.
+
+**Review.** A model reviewer who did not write the change also read the corrected verdict of the tester's script, and did not run it. The old one was wrong, since any newcomer may take the seat that lapses. The new one allows that one seat, and fails if there are more viewers than seats.

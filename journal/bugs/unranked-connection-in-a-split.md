@@ -34,3 +34,6 @@ Likewise, a restarted voter that can copy from no other votes after 33 s, which 
 
 **Tests.** `permit/claim_test.go`, in which `TestTwoLoneConnectionsAreAskedInTurnAcrossASplit` is expected to fail. In `treesim`, `TestAnUnrankedConnectionIsAskedInTurnWithAHigherOneBeyondASplit`,
 `TestAnOriginThatRestartsInASplitDoesNotAskBesideTheStandby` and `TestAnUnrankedConnectionIsAskedInTurnBetweenSidesThatNeverMet`.
+
+**Review.** A model reviewer who did not write the change accepted `TestALoneSenderNeedsNoMajorityAndWaitsForEachReceipt`. The old test required requests on a minority's side, which is this bug, and the checks of receipts are unchanged.
+`treesim` is stricter without its excuse for unranked connections. The rigs of `origin` now use `encoder=own`, so only the tests of `permit`, `treesim` and whole nodes meet claims.

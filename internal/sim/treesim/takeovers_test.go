@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
@@ -153,5 +154,15 @@ func TestANewEdgeServesTheAudioOfAStreamWhoseCameraHasGone(t *testing.T) {
 		s.blind = false
 		w.run(s.keyInterval + 3*time.Second)
 		w.require(!p.SoundOnly() && len(p.Layers()) == s.layers, "the picture has not come back")
+	})
+}
+
+func TestANewEdgeHasAPictureOfAStreamWhoseCameraHasGone(t *testing.T) {
+	if testkit.ExpectFailure(t, "the edge has no picture") {
+		return
+	}
+	eachSeed(t, 1, func(w *world) {
+		s := w.restartAnEdgeAfterThePictureStops(func(s *sender) { s.blind = true })
+		w.require(w.edges[0].sink.tracks(s.stream)[0].key != nil, "the edge has no picture")
 	})
 }
