@@ -33,3 +33,6 @@ The simulation's `movers-overfill-an-unknown-path` shows it, and is expected to 
 **Test.** `TestAPathWithNoKnownLimitTakesAllOfADeadEdgesViewersAtOnce` in `internal/edge/overload`. Without the fix, it is refused at 50 viewers.
 
 [The bound on a path's queue](deep-queue-keeps-collapsing.md) changes nothing here, since that queue is short: `cold-movers` failed 4 seeds of 4 with and without it. There was no time for another try.
+
+**Movers hear `measuring` beside room.** Since a refusal no longer excuses a failover, seed 199 of `edge-fails` shows that at 13156b12: one viewer of 86 was back after 5.01 s. The surviving edge had room for 128 by its own estimate, so the refusal probably came from its rate of joins, which rests on that estimate too. No fix was tried, for lack of time.
+That one finding is among the `standingFailures` of `edge-fails` and the two medleys. Every check that those schedules had at f187c207 must still hold.
