@@ -157,3 +157,52 @@ func TestAPackagerThatIsSlowToMeasureItsRecordingIsWaitedFor(t *testing.T) {
 		time.Sleep(20 * time.Second)
 	})
 }
+
+func TestADeletedRecordingStaysDeniedOnceItsPackagerHasLeft(t *testing.T) {
+	t.Parallel()
+	for name, keptFor := range map[string]time.Duration{"expired": time.Minute, "removed": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			virtual.Test(t, func(t *testing.T) {
+				c, dir := newCluster(t), t.TempDir()
+				stays := c.add("stays", "origin,edge,packager")
+				leaves := c.add("leaves", "packager", func(c *Config) { c.Record, c.RecordFor = dir, keptFor })
+				sender := c.publish(stays, "game", 0)
+				time.Sleep(10 * time.Second)
+				sender.Close()
+				time.Sleep(3 * time.Minute)
+				testkit.Must(0, os.RemoveAll(filepath.Join(dir, "cup")))
+				replay := "recording.m3u8?token=" + c.token(token.Watch, "cup")
+				if keptFor == 0 { // only a request shows the other packager that the folder has gone
+					c.expect(c.getHLS(stays, replay), 404, signal.NotFound)
+				}
+				leaves.Close()
+				time.Sleep(30 * time.Second)
+				c.expect(c.getHLS(stays, replay), 404, signal.NotFound)
+			})
+		})
+	}
+}
+
+func TestAPackagerThatStartedLaterDoesNotDenyAnAbsentOnesRecording(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, "the later packager answers 404") {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		origin := c.add("origin", "origin,edge")
+		leaves := c.add("leaves", "packager", func(c *Config) { c.Record = t.TempDir() })
+		c.publish(origin, "game", 0)
+		time.Sleep(15 * time.Second)
+		replay := "recording.m3u8?token=" + c.token(token.Watch, "cup")
+		c.expect(c.getHLS(leaves, replay), 200, "")
+		leaves.Close()
+		c.nodes = c.nodes[:1]
+		later := c.add("later", "packager")
+		time.Sleep(30 * time.Second)
+		if got := c.getHLS(later, replay); got.status != http.StatusServiceUnavailable {
+			t.Errorf("the later packager answers %d", got.status)
+		}
+	})
+}

@@ -85,6 +85,9 @@ func (p *Packager) measureAt(ctx context.Context, name string, query recordingsQ
 	defer cancel()
 	recordings, err := measureRecordings.Call(ctx, p.config.Calls, name, query)
 	p.others.noteAnswer(name, err)
+	if err == nil && len(recordings) == 0 && query == (recordingsQuery{Broadcast: query.Broadcast}) {
+		p.others.forget(query.Broadcast, name)
+	}
 	return recordings, err
 }
 

@@ -1,7 +1,9 @@
 package packager
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +15,7 @@ const (
 	measureWithin = 6 * time.Second
 	// measureAgainWithin applies to one that has failed to. The shipped cache rules ask again after 1.5 s.
 	measureAgainWithin = time.Second
-	// rememberRecordersFor is how long after a broadcast a packager knows who else has recorded it.
+	// rememberRecordersFor is how long after a broadcast a packager knows who else has recorded it, unless that one deletes it sooner.
 	rememberRecordersFor = 7 * 24 * time.Hour
 	// maxRemembered bounds that memory.
 	maxRemembered = 10_000
@@ -22,8 +24,8 @@ const (
 // otherRecorders is what a packager knows of the others' recordings, by the packagers' names. It is safe for concurrent use.
 type otherRecorders struct {
 	mu       sync.Mutex
-	failing  map[string]bool // its latest measurement did not come
-	recorded map[recordedBy]mono.Time
+	failing  map[string]bool          // its latest measurement did not come
+	recorded map[recordedBy]mono.Time // until when it counts
 }
 
 type recordedBy struct{ broadcast, packager string }
@@ -49,23 +51,31 @@ func (o *otherRecorders) noteAnswer(name string, err error) {
 	}
 }
 
-// noteRecording is called while another packager records a broadcast.
-func (o *otherRecorders) noteRecording(broadcast, name string) {
+// noteRecording is called while another packager records a broadcast, which it keeps for the given time. Zero is for ever.
+func (o *otherRecorders) noteRecording(broadcast, name string, keptFor time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	key := recordedBy{broadcast, name}
-	for life := rememberRecordersFor; o.recorded[key] == 0 && len(o.recorded) >= maxRemembered; life /= 2 {
-		maps.DeleteFunc(o.recorded, func(_ recordedBy, at mono.Time) bool { return mono.Now().Sub(at) >= life })
+	if o.recorded[key] == 0 && len(o.recorded) >= maxRemembered {
+		soon := slices.Sorted(maps.Values(o.recorded))[maxRemembered/10]
+		maps.DeleteFunc(o.recorded, func(_ recordedBy, until mono.Time) bool { return until <= soon })
 	}
-	o.recorded[key] = mono.Now()
+	o.recorded[key] = mono.Now().Add(min(cmp.Or(keptFor, rememberRecordersFor), rememberRecordersFor))
 }
 
-// of returns the packagers that have recorded a broadcast.
+// forget is called when another packager has said that it has nothing of a broadcast.
+func (o *otherRecorders) forget(broadcast, name string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.recorded, recordedBy{broadcast, name})
+}
+
+// of returns the packagers that may still have a recording of a broadcast.
 func (o *otherRecorders) of(broadcast string) (names []string) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for key, at := range o.recorded {
-		if key.broadcast == broadcast && mono.Now().Sub(at) < rememberRecordersFor {
+	for key, until := range o.recorded {
+		if key.broadcast == broadcast && mono.Now() < until {
 			names = append(names, key.packager)
 		}
 	}

@@ -25,8 +25,9 @@ const (
 
 // comparison is one packager's side of a call.
 type comparison struct {
-	From    string // its alias in the fleet
-	Streams []streamHistories
+	From      string // its alias in the fleet
+	Streams   []streamHistories
+	RecordFor time.Duration // as in its Config
 }
 
 type streamHistories struct {
@@ -112,7 +113,7 @@ func (p *Packager) answerComparison(_ context.Context, theirs comparison) (compa
 }
 
 func (p *Packager) describe(streams []media.StreamID) comparison {
-	ours := comparison{From: p.config.Alias}
+	ours := comparison{From: p.config.Alias, RecordFor: p.config.RecordFor}
 	for _, id := range streams {
 		if s := p.stream(id); s != nil {
 			s.read(func(state *hls.Stream) {
@@ -130,7 +131,7 @@ func (p *Packager) hear(theirs comparison) {
 	}
 	for _, told := range theirs.Streams {
 		if told.Recorded {
-			p.others.noteRecording(told.Stream.Broadcast, fleet.GivenName(theirs.From))
+			p.others.noteRecording(told.Stream.Broadcast, fleet.GivenName(theirs.From), theirs.RecordFor)
 		}
 		if s := p.stream(told.Stream); s != nil {
 			s.announce(func(state *hls.Stream) bool {

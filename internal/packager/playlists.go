@@ -90,6 +90,20 @@ func (p *Packager) liveStream(id media.StreamID) (*stream, error) {
 	return nil, signal.Refuse(signal.NotLive, "%v is not live", id)
 }
 
+// awaitMomentForAAC waits for the next segment to begin. It waits on for a keyframe only if that will help before the context's deadline.
+func (s *stream) awaitMomentForAAC(ctx context.Context) {
+	soon, cancel := context.WithTimeout(ctx, hls.MaxSegmentLength.Duration())
+	defer cancel()
+	deadline, _ := ctx.Deadline()
+	begun := func(state *hls.Stream) bool {
+		inStep, _ := state.MomentForAAC()
+		return inStep
+	}
+	if s.await(soon, begun) {
+		s.await(ctx, func(state *hls.Stream) bool { return state.BestMomentForAAC(time.Until(deadline)) })
+	}
+}
+
 func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequest) ([]byte, error) {
 	s, err := p.liveStream(request.Stream)
 	if err != nil {
@@ -108,7 +122,7 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		return nil, signal.Refuse(signal.UnsupportedCodec, "%v", err)
 	}
 	if request.Query.Get("audio") == hls.AAC.String() {
-		s.await(ctx, (*hls.Stream).GoodMomentForAAC)
+		s.awaitMomentForAAC(ctx)
 	}
 	if offers[0].Rendition.IsVideo() {
 		offers = append(offers, p.commentaries(request, newest)...)

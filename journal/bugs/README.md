@@ -96,6 +96,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
+- [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
@@ -576,4 +577,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The fleet page's filter of broadcasts misleads](filter-of-broadcasts.md)
 - [A restart after a rotation stops a public fleet's live HLS players](restart-forgets-retired-keys.md)
 - [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
-- [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
+- [A deleted recording is called unavailable once a packager has left](deleted-recording-called-unavailable.md)

@@ -1,7 +1,7 @@
 # A layer's short pause freezes its replay
 
-Ids: feed-5 of 872eb005
-State: fixed
+Ids: feed-5 of 872eb005, near-5 of bcebadf8
+State: partly fixed
 Found by: a model tester, on clients and connectors
 
 ## How it showed
@@ -20,6 +20,11 @@ The packager marks a shorter one too, as it closes it. There it can see that ano
 
 The replay shows the other layer for the whole group. A pause that ends before its segment does, or without a keyframe, is still a freeze.
 
+## What is open
+
+With keyframes 5 s apart, a pause of 2.5 s still froze the replay in both of two runs. The segment in which the layer stops then has no keyframe, nor has the other layer's, and a stand-in can begin only at one.
+`export` goes back to the keyframe before. A replay cannot, since it may already have listed those segments. No fix was tried.
+
 ## The test
 
-`TestAnotherLayerStandsInForAShortPause` in `internal/packager/recording`.
+`TestAnotherLayerStandsInForAShortPause` in `internal/packager/recording`. `TestAnotherLayerStandsInForAShortPauseInALongGroup` is expected to fail.

@@ -157,3 +157,43 @@ func TestABrowsersOwnPlayerCanJoinVeryLongGroups(t *testing.T) {
 		t.Errorf("an index would have to wait for %v", wait)
 	}
 }
+
+// The keyframe at 22 s follows the start of a segment by one picture.
+func TestABrowsersOwnPlayerCanJoinAfterAVeryShortSegment(t *testing.T) {
+	if testkit.ExpectFailure(t, "an index would have to wait") {
+		return
+	}
+	if wait := longestWaitToJoin(t, 7*time.Second); wait > 8*time.Second {
+		t.Errorf("an index would have to wait for %v", wait)
+	}
+}
+
+// GoodMomentForAAC reports whether a browser's own player that joins now begins at a keyframe, with its sound in step.
+func (p *packager) GoodMomentForAAC() bool {
+	inStep, untilKeyframe := p.MomentForAAC()
+	return inStep && untilKeyframe == 0
+}
+
+func TestAnIndexDoesNotWaitForAKeyframeThatComesTooLate(t *testing.T) {
+	for _, group := range []time.Duration{3 * time.Second, 5 * time.Second, 8 * time.Second, 10 * time.Second, 20 * time.Second} {
+		p, frames := newPackager(""), sent(1, group, 1, 60)
+		aac := cmaf.AACInit.Silence(frames[0].Position, noon+70*media.Second)
+		var waiting []media.Position
+		for _, frame := range frames {
+			for p.Add(frame); aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
+				p.AddAAC("encoder", aac[0])
+			}
+			if len(p.Offers()) == 0 {
+				continue
+			}
+			waiting = slices.DeleteFunc(append(waiting, frame.Position), func(askedAt media.Position) bool {
+				waited := (frame.Position - askedAt).Duration()
+				answered := waited >= 8*time.Second || p.BestMomentForAAC(8*time.Second-waited)
+				if answered && !p.GoodMomentForAAC() && (group <= 8*time.Second || waited > MaxSegmentLength.Duration()) {
+					t.Fatalf("with groups of %v, an index comes without a keyframe after %v", group, waited)
+				}
+				return answered
+			})
+		}
+	}
+}

@@ -31,10 +31,14 @@ func packaged(frames ...[]*media.Frame) (segments []*hls.Segment) {
 }
 
 // trackOf returns one track of a publication, between two times after noon in seconds. Each layer is larger than the one below.
-func trackOf(ordinal int64, track media.TrackID, from, to float64) (frames []*media.Frame) {
+func trackOf(ordinal int64, track media.TrackID, from, to float64) []*media.Frame {
+	return trackWithGroups(2*time.Second, ordinal, track, from, to)
+}
+
+func trackWithGroups(group time.Duration, ordinal int64, track media.TrackID, from, to float64) (frames []*media.Frame) {
 	sender := hlstest.Sender{
 		Publication: media.Publication{Name: media.PublicationName(2*ordinal + 1), Ordinal: ordinal},
-		FrameRate:   10, Group: 2 * time.Second, Height: 90 * (1 + int(track)), PictureBytes: 500 * (1 + int(track)),
+		FrameRate:   10, Group: group, Height: 90 * (1 + int(track)), PictureBytes: 500 * (1 + int(track)),
 	}
 	for _, frame := range sender.Frames(noon+media.Position(from*float64(media.Second)), noon+media.Position(to*float64(media.Second))) {
 		if (frame.Track == media.Audio) == (track == media.Audio) {

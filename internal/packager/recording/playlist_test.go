@@ -211,14 +211,7 @@ func TestRetentionChangesNoEntryWhicheverTracksPause(t *testing.T) {
 
 func TestAnotherLayerStandsInForAShortPause(t *testing.T) {
 	for _, stop := range []float64{6.2, 6.6, 7} {
-		dir := t.TempDir()
-		record(t, dir, packaged(trackOf(1, 0, 0, 20), trackOf(1, 1, 0, stop), trackOf(1, 1, 8, 20)))
-		var pictures [2]int
-		for layer := range hls.Rendition(2) {
-			for _, entry := range testkit.Must(Read(dir, game)).Playlist(layer, true).Entries {
-				pictures[layer] += len(hlstest.Samples(t, testkit.Must(ReadFile(dir, game, entry.Name))))
-			}
-		}
+		pictures := replayedPictures(t, trackOf(1, 0, 0, 20), trackOf(1, 1, 0, stop), trackOf(1, 1, 8, 20))
 		if pictures[1] != pictures[0] {
 			t.Errorf("with a pause from %v s, the layers' replays have %v pictures", stop, pictures)
 		}
@@ -230,4 +223,29 @@ func TestRetentionChangesNoEntryWhereATakeEndsLongAfterItsVideo(t *testing.T) {
 		return
 	}
 	expireBySeconds(t, trackOf(1, 0, 0, 10), trackOf(1, 1, 0, 10), trackOf(1, media.Audio, 0, 30), trackOf(2, 0, 31, 60), trackOf(2, media.Audio, 31, 60))
+}
+
+func TestAnotherLayerStandsInForAShortPauseInALongGroup(t *testing.T) {
+	if testkit.ExpectFailure(t, `the layers' replays have \[200 175\] pictures`) {
+		return
+	}
+	layer := func(track media.TrackID, from, to float64) []*media.Frame {
+		return trackWithGroups(5*time.Second, 1, track, from, to)
+	}
+	if pictures := replayedPictures(t, layer(0, 0, 20), layer(1, 0, 12.5), layer(1, 15, 20)); pictures[1] != pictures[0] {
+		t.Errorf("the layers' replays have %v pictures", pictures)
+	}
+}
+
+// replayedPictures records two layers, and counts the pictures in the replay of each.
+func replayedPictures(t *testing.T, tracks ...[]*media.Frame) (pictures [2]int) {
+	t.Helper()
+	dir := t.TempDir()
+	record(t, dir, packaged(tracks...))
+	for layer := range hls.Rendition(2) {
+		for _, entry := range testkit.Must(Read(dir, game)).Playlist(layer, true).Entries {
+			pictures[layer] += len(hlstest.Samples(t, testkit.Must(ReadFile(dir, game, entry.Name))))
+		}
+	}
+	return pictures
 }
