@@ -61,3 +61,14 @@ took 1.6 s at the doors, was granted at that edge, and failed only after the 3 s
 **Review.** A model reviewer who did not write the change read both corrections of the checker. `reasonsCover` is right to give a granted offer its 3 s, and is stricter than at f187c207, where one refusal excused any wait.
 `wasFullUnmeasured` was wrong to miss seats between samples, but is now a little looser than it need be: it also counts a viewer whose last session there has lapsed or been shed. That applies only as viewers leave or the run ends.
 `medley` and `selective-medley` excuse `measuring` in a failover, which f187c207 did not check. Their usual seeds passed once without that excuse. It stays, because about one seed in 800 shows the bug, and any change moves the seeds.
+
+## What is left, by cause
+
+At 537d7b58, 14 of the first 2,000 seeds fail, none of them among the 170 that must pass. No fix has been tried for these.
+
+| Seeds | Seen | What the traces show |
+|---|---|---|
+| 259, 662, 758, 769, 1243, 1812 | A newcomer has no reason in 3 s | After about 1.5 s at the doors, it is granted at an edge that is cut from its viewers, or just was. The Go client's wait for a first answer grows with the time that the offer took, its time in line included. So in 259, 662 and 1243 it gives up only after the 3 s, and then hears `unavailable` at once |
+| 882, 922, 1170, 1578, 1904 | A failover is refused as `queued` or `busy` beside room | The viewer first asks 1.7 to 2.9 s after its picture stopped, is refused, and stays away for 1.1 to 2.3 s more. 1904 was not read |
+| 367, 1071 | `full` on a stated path after an edge's death | In 367 the path is about 40% used. The cause was not traced |
+| 945 | A newcomer's picture comes after 3.1 s | Its client says `packet-loss` in time, which this schedule does not take as a reason |
