@@ -4,6 +4,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
+- [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
 - [A damaged packet that reads as an SPS stops the video](stray-sps-stops-video.md)
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)

@@ -3,6 +3,8 @@ package overload
 import (
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
 )
 
 func TestAPathThatNarrowsBehindADeepQueueIsLimitedWithinASecond(t *testing.T) {
@@ -37,5 +39,17 @@ func TestAFarOverstatedPathIsLimitedBeforeItsQueueOverflows(t *testing.T) {
 	m.seat(crowd).offer(2*crowd, false)
 	if dropped, _ := m.run(time.Second); dropped > 0 || !m.Measured {
 		t.Errorf("%.2f was dropped, and the pace is %+v", dropped, m.Path)
+	}
+}
+
+func TestABacklogOfKeyframesSetsNoLimitBelowLowestLayersOfSmallPackets(t *testing.T) {
+	if testkit.ExpectFailure(t, `the lowest layers are charged`) {
+		return
+	}
+	m := newModel(1)
+	m.layers[Bottom], m.queueLimit = Rate{leastCharge, 1}.Times(150), 2
+	m.seat(crowd).narrow(0.3, false) // they are charged 0.36, and the model knows nothing of their true size
+	if m.run(800 * time.Millisecond); m.path.capacity().Bits < m.path.earlier.Bits {
+		t.Errorf("the limit is %+v, and the lowest layers are charged %+v", m.path.capacity(), m.path.earlier)
 	}
 }
