@@ -34,6 +34,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
+- [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
@@ -231,6 +232,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An export takes damage for a live copy](export-passes-over-damage.md)
 - [A session that migrates in a split also gets a line that says `edge-failed`](false-edge-failed-line.md)
 - [Far arbiters stop a healthy edge, and slow migrations](far-arbiters.md)
+- [A sender backs off after a drain](sender-backs-off-after-a-drain.md)
 - [A session that ends while its lease has lapsed has no line](no-line-without-a-lease.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)
 - [The pages gave false reasons and states](false-states-on-the-pages.md)

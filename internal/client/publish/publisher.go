@@ -11,6 +11,7 @@ import (
 
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/client/retry"
+	"spillway.example/spillway/internal/control/signal"
 )
 
 const (
@@ -129,7 +130,9 @@ func (p *Publisher) run(c connection) {
 	defer close(p.stopped)
 	for {
 		next, err := p.serve(c)
-		if p.shortLived++; time.Since(c.session.began) > steadyAfter {
+		refusal, _ := errors.AsType[*dial.RefusedError](err)
+		drained := refusal != nil && signal.Reason(refusal.Reason) == signal.Draining
+		if p.shortLived++; drained || time.Since(c.session.began) > steadyAfter {
 			p.shortLived = 0
 		}
 		if err != nil {
