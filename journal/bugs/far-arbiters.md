@@ -17,4 +17,6 @@ Found by: a model tester of the record of requests (trace-1, trace-4 and trace-8
 **What distance still costs.** The backup skips every frame that the origin may have had before the lease ended, which adds up to one round trip to the gap. Sending those would repeat frames whenever the owner's feed was the faster.
 A zone without any relay or origin keeps its far panel, because edges as the only voters would stop a healthy owner when several are stopped together.
 
-**Test.** The schedules `migrate-far-from-the-origins` and `migrate-far-from-all-arbiters`.
+A model tester of this fix found panels changing every few seconds at 48 ms, where jitter crosses the limit (near-4 of bcebadf8). A far node now counts as near again only at three quarters of the limit.
+
+**Test.** `TestANodeAtTheLimitOfDistanceIsNotNearAndFarInTurn`, and the schedules `migrate-far-from-the-origins` and `migrate-far-from-all-arbiters`.

@@ -163,8 +163,14 @@ func seatNearPanel(nodes []*peer) []Arbiter {
 }
 
 // judgesInTime reports whether an owner would have the node's vote before its term ends. A route can grow longer, so only recent calls count.
+// A far node must come clearly nearer, because each change of panels uncovers sessions for a moment.
 func (p *peer) judgesInTime() bool {
-	return max(p.roundTrip, slices.Min(p.trips[:])) <= lease.Term-ownerPatience
+	limit := lease.Term - ownerPatience
+	if p.judgesLate {
+		limit = limit * 3 / 4
+	}
+	p.judgesLate = max(p.roundTrip, slices.Min(p.trips[:])) > limit
+	return !p.judgesLate
 }
 
 func panelOf(voters, tieBreakers []*peer) (panel []Arbiter) {

@@ -50,6 +50,7 @@ type peer struct {
 	candidates []transport.Candidate // the latest that it has told of, which outlast its process
 	roundTrip  time.Duration         // the shortest so far
 	trips      [5]time.Duration      // those of the latest answered calls, newest first
+	judgesLate bool                  // as judgesInTime last found
 	downAt     mono.Time             // when the first of its latest run of failed calls was made
 	failedAt   mono.Time             // when this edge last won a pact from it. It must answer a later call before the next
 	restUntil  mono.Time
