@@ -44,7 +44,16 @@ The lab calls all these runs void, since the loops stall it too.
 **Cost.** With 200 streams or more, an edge that reaches no relay gets nothing from an overworked origin, and a takeover after the death of all relays can take 1.25 s longer.
 If over 32 uncontested streams stop at once, origins hear of some up to a second later.
 
-**Open.** The scenario has not been run at full size on a quiet machine. One run beside other work got 5 to 13 of the 32 cores, and had no video.
+**At full size.** bee984ae ran the scenario three times with seed 1, alone on 32 cores. No run collapsed, and each kept P1 to P7 over 16.9 million frames. None passed.
+
+| Clean | An edge's first viewer of a stream, p99 | `stream_reach` (3 at most) | The lab's senders lagged (void over 300 ms) |
+|---|---|---|---|
+| 99.49% | 357 ms | **4** | **406 ms** |
+| 99.53% | 357 ms | **4** | **788 ms** |
+| 99.68% | 358 ms | **4** | **358 ms** |
+
+**Open.** The fourth edge of a stream was not traced. A door passes over a home edge that is slow to admit, which is the likeliest cause. Those runs had no deliberate saturation, so they do not show a recovery at full size.
+One run beside other work got 5 to 13 of the 32 cores, and had no video.
 A viewer who keeps asking costs an edge about twice what one who watches a thin stream does. So a machine with no cores to spare can still stay saturated.
 With the audience and the senders in one process, and other work on the cores, four of four runs of the final code ended that way. In the one that was traced, the lab itself was 26 s behind, and the three edges that were sampled were ready.
 
