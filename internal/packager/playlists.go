@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"net/http"
@@ -24,6 +25,8 @@ const (
 	continuous = "continuous"
 	// lineage is the parameter by which the index ties a player to one history of senders. See hls.Lineage.
 	lineage = "lineage"
+	// behind is the parameter that has a live playlist leave out that many of the newest segments.
+	behind = "behind"
 
 	// A cache may keep the answer to a blocking reload, since its address names a moment. Any other playlist is soon out of date.
 	cacheBlocking, cacheCurrent = "public, max-age=6", "public, max-age=1"
@@ -42,7 +45,7 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 	case !slices.Contains([]string{"", hls.Opus.String(), hls.AAC.String()}, request.Query.Get("audio")):
 		err = signal.Refuse(signal.BadRequest, "audio= must be opus or aac")
 	case request.Name == "index.m3u8":
-		text, err = p.liveIndex(ctx, withDefaultAudio(w, r, request))
+		text, err = p.liveIndex(ctx, withDefaultAudio(w, r, request), isChromiumsPlayer(w, r))
 	case request.Name == "recording.m3u8":
 		if address := p.fullerRecording(ctx, request); address != "" {
 			w.Header().Set("Cache-Control", cacheCurrent)
@@ -69,10 +72,21 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 // withDefaultAudio has an index offer only AAC to a browser's own player. Chromium's would change codecs as it adapts, and fail.
 func withDefaultAudio(w http.ResponseWriter, r *http.Request, request frontdoor.PlaylistRequest) frontdoor.PlaylistRequest {
 	w.Header().Add("Vary", "Sec-Fetch-Dest")
-	if element := r.Header.Get("Sec-Fetch-Dest"); !request.Query.Has("audio") && (element == "video" || element == "audio") {
+	if !request.Query.Has("audio") && isBrowsersPlayer(r) {
 		request.Query.Set("audio", hls.AAC.String())
 	}
 	return request
+}
+
+func isBrowsersPlayer(r *http.Request) bool {
+	element := r.Header.Get("Sec-Fetch-Dest")
+	return element == "video" || element == "audio"
+}
+
+// isChromiumsPlayer goes by a header that no other browser sends.
+func isChromiumsPlayer(w http.ResponseWriter, r *http.Request) bool {
+	w.Header().Add("Vary", "Sec-CH-UA-Mobile")
+	return isBrowsersPlayer(r) && r.Header.Get("Sec-CH-UA-Mobile") != ""
 }
 
 // liveStream returns a stream whose playlists are up to date.
@@ -90,21 +104,9 @@ func (p *Packager) liveStream(id media.StreamID) (*stream, error) {
 	return nil, signal.Refuse(signal.NotLive, "%v is not live", id)
 }
 
-// awaitMomentForAAC waits for the next segment to begin. It waits on for a keyframe only if that will help before the context's deadline.
-func (s *stream) awaitMomentForAAC(ctx context.Context) {
-	soon, cancel := context.WithTimeout(ctx, hls.MaxSegmentLength.Duration())
+func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequest, forChromium bool) ([]byte, error) {
+	soon, cancel := context.WithTimeout(ctx, firstSegmentTakes)
 	defer cancel()
-	deadline, _ := ctx.Deadline()
-	begun := func(state *hls.Stream) bool {
-		inStep, _ := state.MomentForAAC()
-		return inStep
-	}
-	if s.await(soon, begun) {
-		s.await(ctx, func(state *hls.Stream) bool { return state.BestMomentForAAC(time.Until(deadline)) })
-	}
-}
-
-func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequest) ([]byte, error) {
 	s, err := p.liveStream(request.Stream)
 	if err != nil {
 		return nil, err
@@ -122,7 +124,11 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		return nil, signal.Refuse(signal.UnsupportedCodec, "%v", err)
 	}
 	if request.Query.Get("audio") == hls.AAC.String() {
-		s.awaitMomentForAAC(ctx)
+		s.await(soon, (*hls.Stream).MomentForAAC)
+	}
+	var segmentsBehind int
+	if forChromium {
+		s.read(func(state *hls.Stream) { segmentsBehind = state.BehindForKeyframe() })
 	}
 	if offers[0].Rendition.IsVideo() {
 		offers = append(offers, p.commentaries(request, newest)...)
@@ -136,6 +142,9 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		query := keep(request.Query, "token", continuous)
 		query.Set(lineage, offer.Lineage)
 		query.Set(signingKey, p.keys.currentName())
+		if segmentsBehind > 0 {
+			query.Set(behind, strconv.Itoa(segmentsBehind))
+		}
 		if offer.Commentary != "" {
 			address.Path = "../" + offer.Commentary + "/" + address.Path
 		}
@@ -185,6 +194,10 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	if err != nil {
 		return nil, err
 	}
+	segmentsBehind, err := strconv.Atoi(cmp.Or(request.Query.Get(behind), "0"))
+	if err != nil || segmentsBehind < 0 || segmentsBehind > hls.MaxBehind {
+		return nil, signal.Refuse(signal.BadRequest, "behind= must be from 0 to %d segments", hls.MaxBehind)
+	}
 	s, err := p.liveStream(request.Stream)
 	if err != nil {
 		return nil, err
@@ -197,8 +210,8 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	var progress hls.Progress
 	if !s.await(ctx, func(state *hls.Stream) bool {
 		now := mono.Now()
-		if progress = state.Progress(now, rendition, id, target); progress == hls.Reached {
-			playlist = state.Playlist(now, rendition, id)
+		if progress = state.Progress(now, rendition, id, target.Behind(segmentsBehind)); progress == hls.Reached {
+			playlist = state.Playlist(now, rendition, id, segmentsBehind)
 		}
 		return progress != hls.Waiting
 	}) {

@@ -8,14 +8,13 @@ Found by: a model tester of recordings, HLS and the gateway (reel-5), and one of
 
 **Cause.** An encoder that ignores keyframe requests gives segments without a keyframe. The player evidently begins three whole segments before the end, whether that one has a keyframe or not.
 
-**The fix.** The index for AAC was already held until a good moment. That moment must now also have a keyframe there. All 6 joins then played with 250 pictures between keyframes, and all 6 with 150.
+**The fix.** That player's index names playlists that stay a fixed number of segments behind, chosen so that it begins at a keyframe. Nothing waits for a keyframe.
 
-**What was tried.** At first every such index waited, and some gave up after 8 s at a bad moment. It now waits beyond the next segment only for a keyframe that has come, and that will be in place in time.
+**What was tried.** The index was at first held until a keyframe was in the right place. That took up to 8 s, or 9.5 s through the cache rules, for every client that gets AAC alone. It broke the promise of 2 to 4 s, and did not help with groups of over 8 s.
+An address that names the moment of the join was not built. A cache would need a copy of the playlist for each such moment.
 
-**The cost.** With keyframes over 2 s apart, an index for AAC waits for up to 8 s, where it took about 2 s at most. Through the shipped cache rules, which ask again after 1.5 s, that is 9.5 s.
-The wait can exceed the keyframe interval: it reached 7.5 s with keyframes 5 s apart. Every client that gets AAC alone pays it, not only Chromium.
+**The cost.** With keyframes over 2 s apart, that player is up to one keyframe interval further behind, and gets a stream's last segments only when the playlist ends.
 
-**What is open.** No request is held for longer, so a join can still fail with groups of over 8 s. So can one through a cache, which answers later.
-With shorter groups, the next keyframe can end a segment after a picture or two, before its AAC has begun. The awaited moment is then lost, and the index may have waited in vain.
+**What is open.** A cache may answer with a playlist from another moment than the index's. Chromium sends the headers by which it is recognised only over HTTPS and to the local machine. Groups of over 17 s do not fit the window.
 
-**Tests.** `TestABrowsersOwnPlayerBeginsAtAKeyframe` and `TestAnIndexDoesNotWaitForAKeyframeThatComesTooLate` in `internal/packager/hls`. `TestABrowsersOwnPlayerCanJoinVeryLongGroups` and `TestABrowsersOwnPlayerCanJoinAfterAVeryShortSegment` are expected to fail.
+**Test.** `TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne` in `internal/packager/hls`.

@@ -61,7 +61,7 @@ func (p *packager) fetch(name string) []byte {
 }
 
 func (p *packager) playlist(now mono.Time, r Rendition) hlstest.Playlist {
-	return hlstest.Parse(string(p.Playlist(now, r, p.Lineage(r)).Text(ownName)))
+	return hlstest.Parse(string(p.Playlist(now, r, p.Lineage(r), 0).Text(ownName)))
 }
 
 func (p *packager) addAll(frames []*media.Frame) {

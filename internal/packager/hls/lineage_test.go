@@ -57,7 +57,7 @@ func (w *world) runTo(seconds float64) {
 			}
 			for id, judge := range w.judges {
 				if math.Mod(w.seconds, 1) == 0 && w.progress(i, id) == Reached {
-					judge.CheckHistory(p.name, hlstest.Parse(string(p.Playlist(w.now(), 0, id).Text(ownName))))
+					judge.CheckHistory(p.name, hlstest.Parse(string(p.Playlist(w.now(), 0, id, 0).Text(ownName))))
 				}
 			}
 		}

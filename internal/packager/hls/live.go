@@ -110,7 +110,7 @@ const (
 func (s *Stream) Progress(now mono.Time, r Rendition, lineage string, target Target) Progress {
 	all := s.lineagesOf(r)
 	held, known := all.Lineages[lineage]
-	switch w := s.tracks[r].window.from(held.From); {
+	switch w := s.windowOf(r, lineage); {
 	case !known:
 		return Foreign
 	case r.IsVideo() && s.hasStopped(r):
@@ -135,13 +135,22 @@ func (s *Stream) hasStopped(r Rendition) bool {
 	return false
 }
 
-// Playlist returns that of a rendition whose Progress is Reached.
-func (s *Stream) Playlist(now mono.Time, r Rendition, lineage string) Playlist {
-	t := &s.tracks[r]
-	listed := t.window.from(s.lineagesOf(r).Lineages[lineage].From).listed()
+// windowOf returns the segments that the packager may list in a lineage.
+func (s *Stream) windowOf(r Rendition, lineage string) window {
+	return s.tracks[r].window.from(s.lineagesOf(r).Lineages[lineage].From)
+}
+
+// Playlist returns that of a rendition whose Progress is Reached. Until it ends, it stays the given number of segments behind.
+func (s *Stream) Playlist(now mono.Time, r Rendition, lineage string, behind int) Playlist {
+	if s.Over(now) {
+		behind = 0
+	}
+	t, listed := &s.tracks[r], s.windowOf(r, lineage).behind(behind).listed()
 	p := Playlist{Entries: listed.entries(), Ended: s.Over(now), live: true, number: listed[0].number, ordinal: listed[0].ordinal}
 	if last := &p.Entries[len(p.Entries)-1]; p.Ended {
 		last.open, last.Length, last.parts = false, listed.last().End-last.Start, listed.last().parts
+	}
+	if p.Ended || behind > 0 {
 		return p
 	}
 	if t.cutter != nil && t.cutter.listed {

@@ -24,7 +24,7 @@ func TestAACBeginsAndIsCutWhereTheVideoIs(t *testing.T) {
 			for p.Add(frame); aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
 				p.AddAAC("encoder", aac[0])
 			}
-			if newest := p.Revision(); newest[AAC].Number != 0 && p.GoodMomentForAAC() && (newest[0].Number != newest[AAC].Number || newest[0].Part > 1) {
+			if newest := p.Revision(); newest[AAC].Number != 0 && p.MomentForAAC() && (newest[0].Number != newest[AAC].Number || newest[0].Part > 1) {
 				t.Fatalf("at phase %v, a player would start at %v", phase, newest)
 			}
 		}
@@ -92,7 +92,7 @@ func TestOpusIsCutWhereTheVideoIs(t *testing.T) {
 	}
 }
 
-func TestASlowStreamHasAGoodMomentForAACInEverySegment(t *testing.T) {
+func TestASlowStreamHasAMomentForAACInEverySegment(t *testing.T) {
 	for _, every := range []int{1, 5, 10, 25, 50, 100, 250} { // of 25 pictures a second
 		for _, phase := range []float64{0.03, 0.7, 1.5} {
 			p, frames := newPackager(""), sent(1, 2*time.Second, phase, 24)
@@ -108,7 +108,7 @@ func TestASlowStreamHasAGoodMomentForAACInEverySegment(t *testing.T) {
 				for ; aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
 					p.AddAAC("encoder", aac[0])
 				}
-				if newest := p.Revision(); p.GoodMomentForAAC() {
+				if newest := p.Revision(); p.MomentForAAC() {
 					if goodAt = frame.Position; every < 50 && pictures > 50 && newest[0].Number != newest[AAC].Number {
 						t.Fatalf("with one picture in %d at phase %v, a player would start at %v", every, phase, newest)
 					}
@@ -120,80 +120,43 @@ func TestASlowStreamHasAGoodMomentForAACInEverySegment(t *testing.T) {
 	}
 }
 
-// longestWaitToJoin fails unless a browser's own player that joins at a good moment begins at a keyframe.
-func longestWaitToJoin(t *testing.T, group time.Duration) (longest time.Duration) {
-	t.Helper()
-	p, frames := newPackager(""), sent(1, group, 1, 60)
-	aac, goodAt := cmaf.AACInit.Silence(frames[0].Position, noon+70*media.Second), frames[0].Position
-	for _, frame := range frames {
-		for p.Add(frame); aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
-			p.AddAAC("encoder", aac[0])
-		}
-		if len(p.Offers()) == 0 || !p.GoodMomentForAAC() {
-			continue
-		}
-		longest, goodAt = max(longest, (frame.Position-goodAt).Duration()), frame.Position
-		whole := slices.DeleteFunc(p.playlist(mono.Start, 0).Segments, func(s hlstest.Segment) bool { return s.URI == "" })
-		if first := whole[max(len(whole)-3, 0)].URI; hlstest.Samples(t, p.fetch(first))[0].IsNonSyncSample {
-			t.Fatalf("with groups of %v, a player would begin at %s, which has no keyframe", group, first)
-		}
-	}
-	return max(longest, (frames[len(frames)-1].Position - goodAt).Duration())
-}
-
-func TestABrowsersOwnPlayerBeginsAtAKeyframe(t *testing.T) {
-	for _, group := range []time.Duration{2 * time.Second, 3 * time.Second, 4 * time.Second, 5 * time.Second, 8 * time.Second} {
-		if wait := longestWaitToJoin(t, group); wait > 8*time.Second {
-			t.Errorf("with groups of %v, an index would have to wait for %v", group, wait)
-		}
-	}
-}
-
-func TestABrowsersOwnPlayerCanJoinVeryLongGroups(t *testing.T) {
-	if testkit.ExpectFailure(t, "an index would have to wait") {
-		return
-	}
-	if wait := longestWaitToJoin(t, 10*time.Second); wait > 8*time.Second {
-		t.Errorf("an index would have to wait for %v", wait)
-	}
-}
-
-// The keyframe at 22 s follows the start of a segment by one picture.
-func TestABrowsersOwnPlayerCanJoinAfterAVeryShortSegment(t *testing.T) {
-	if testkit.ExpectFailure(t, "an index would have to wait") {
-		return
-	}
-	if wait := longestWaitToJoin(t, 7*time.Second); wait > 8*time.Second {
-		t.Errorf("an index would have to wait for %v", wait)
-	}
-}
-
-// GoodMomentForAAC reports whether a browser's own player that joins now begins at a keyframe, with its sound in step.
-func (p *packager) GoodMomentForAAC() bool {
-	inStep, untilKeyframe := p.MomentForAAC()
-	return inStep && untilKeyframe == 0
-}
-
-func TestAnIndexDoesNotWaitForAKeyframeThatComesTooLate(t *testing.T) {
-	for _, group := range []time.Duration{3 * time.Second, 5 * time.Second, 8 * time.Second, 10 * time.Second, 20 * time.Second} {
-		p, frames := newPackager(""), sent(1, group, 1, 60)
-		aac := cmaf.AACInit.Silence(frames[0].Position, noon+70*media.Second)
-		var waiting []media.Position
+func TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne(t *testing.T) {
+	for _, seconds := range []time.Duration{2, 3, 4, 5, 7, 8, 10, 17} {
+		p, frames := newPackager(""), sent(1, seconds*time.Second, 1, 90)
+		aac, goodAt := cmaf.AACInit.Silence(frames[0].Position, noon+100*media.Second), frames[0].Position
+		var newest [MaxBehind + 1]media.Position
 		for _, frame := range frames {
 			for p.Add(frame); aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
 				p.AddAAC("encoder", aac[0])
 			}
 			if len(p.Offers()) == 0 {
+				goodAt = frame.Position
 				continue
 			}
-			waiting = slices.DeleteFunc(append(waiting, frame.Position), func(askedAt media.Position) bool {
-				waited := (frame.Position - askedAt).Duration()
-				answered := waited >= 8*time.Second || p.BestMomentForAAC(8*time.Second-waited)
-				if answered && !p.GoodMomentForAAC() && (group <= 8*time.Second || waited > MaxSegmentLength.Duration()) {
-					t.Fatalf("with groups of %v, an index comes without a keyframe after %v", group, waited)
+			if wait := frame.Position - goodAt; wait > MaxSegmentLength {
+				t.Fatalf("with groups of %d s, an index would have to wait for %v", seconds, wait.Duration())
+			}
+			if !p.MomentForAAC() {
+				continue
+			}
+			goodAt = frame.Position
+			start := func(r Rendition) Entry {
+				entries := p.Playlist(mono.Start, r, p.Lineage(r), p.BehindForKeyframe()).Entries
+				return entries[max(len(entries)-4, 0)] // the last is not whole
+			}
+			video, audio := start(0), start(AAC)
+			if hlstest.Samples(t, p.fetch(video.Name))[0].IsNonSyncSample || (audio.Start-video.Start).Duration().Abs() > 45*time.Millisecond {
+				t.Fatalf("with groups of %d s, a player would begin at %s and %s", seconds, video.Name, audio.Name)
+			}
+			if behind := p.BehindForKeyframe(); 2*behind >= int(seconds) {
+				t.Fatalf("with groups of %d s, a player stays %d segments behind", seconds, behind)
+			}
+			for behind, before := range newest {
+				entries := p.Playlist(mono.Start, 0, p.Lineage(0), behind).Entries
+				if newest[behind] = entries[len(entries)-1].Start; newest[behind] < before {
+					t.Fatalf("with groups of %d s, the playlist that stays %d segments behind has gone back", seconds, behind)
 				}
-				return answered
-			})
+			}
 		}
 	}
 }

@@ -69,7 +69,7 @@ func TestAPlaylistStartsAgainIfItsNumbersCannotContinue(t *testing.T) {
 		p.addAll(sent(5, 2*time.Second, 0, 10))
 		p.addAll(sent(ordinal, 2*time.Second, 11, 16))
 		cold.addAll(sent(ordinal, 2*time.Second, 11, 16))
-		if got, want := p.Playlist(mono.Start, 0, p.Lineage(0)).Text(ownName), cold.Playlist(mono.Start, 0, cold.Lineage(0)).Text(ownName); string(got) != string(want) {
+		if got, want := p.Playlist(mono.Start, 0, p.Lineage(0), 0).Text(ownName), cold.Playlist(mono.Start, 0, cold.Lineage(0), 0).Text(ownName); string(got) != string(want) {
 			t.Errorf("with ordinal %d after 5:\n%s\nA packager that has had only that publication gives\n%s", ordinal, got, want)
 		}
 	}
@@ -126,7 +126,7 @@ func TestACommentaryAndItsStreamHaveOneDiscontinuityNumber(t *testing.T) {
 	game, commentary := newPackager(""), newPackager("")
 	game.addAll(slices.Concat(sent(3, 2*time.Second, 0, 8), sent(4, 2*time.Second, 8.5, 16)))
 	commentary.addAll(audioOf(slices.Concat(sent(1, time.Second, 0, 3), sent(2, time.Second, 3.5, 16))))
-	for _, playlist := range []Playlist{game.Playlist(mono.Start, 0, game.Lineage(0)), commentary.Playlist(mono.Start, Opus, commentary.Lineage(Opus))} {
+	for _, playlist := range []Playlist{game.Playlist(mono.Start, 0, game.Lineage(0), 0), commentary.Playlist(mono.Start, Opus, commentary.Lineage(Opus), 0)} {
 		playlist.DropDiscontinuities()
 		if segments := hlstest.Parse(string(playlist.Text(ownName))).Segments; segments[len(segments)-1].Discontinuity != 0 {
 			t.Errorf("a discontinuity is left: %+v", segments)

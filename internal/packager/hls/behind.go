@@ -1,0 +1,44 @@
+package hls
+
+// Chromium's own player begins a fixed number of segments before a live playlist's end, and fails if there is no keyframe.
+// So its index names playlists that stay as many segments behind the newest as it takes to put one there. That number
+// holds for as long as the player runs, so its playlists never go back, and a cache needs only a few copies of them.
+
+const (
+	// nativeStart is how many whole segments before the end that player begins.
+	nativeStart = 3
+	// MaxBehind is the most segments that a playlist can stay behind. It keeps a keyframe in such a playlist.
+	MaxBehind = keptSegments - listedSegments - 1
+)
+
+// BehindForKeyframe returns how many segments a playlist must now stay behind for Chromium's own player to begin at a keyframe.
+// It is zero if no number would do.
+func (s *Stream) BehindForKeyframe() int {
+	if s.AudioOnly() {
+		return 0
+	}
+	layer := s.running()[0].rendition
+	for behind := range MaxBehind + 1 {
+		listed := s.windowOf(layer, s.Lineage(layer)).behind(behind).listed()
+		if len(listed) > 0 && listed[max(len(listed)-1-nativeStart, 0)].Independent {
+			return behind
+		}
+	}
+	return 0
+}
+
+// behind leaves out the newest segments, as far as the rest can be played.
+func (w window) behind(segments int) window {
+	for ; segments > 0 && len(w) > 0 && w[:len(w)-1].playable(); segments-- {
+		w = w[:len(w)-1]
+	}
+	return w
+}
+
+// Behind returns what the stream must have for a playlist that stays some segments behind to hold the target.
+func (t Target) Behind(segments int) Target {
+	if segments == 0 || t == (Target{}) {
+		return t
+	}
+	return Target{t.Number + int64(segments), -1}
+}
