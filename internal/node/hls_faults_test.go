@@ -148,9 +148,6 @@ func TestAPackagerThatRestartsDuringABreakDoesNotEndTheReplay(t *testing.T) {
 
 func TestARecorderCountsAStreamThatCameAndWentDuringACut(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, "the stream is neither stored nor counted") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		origin := c.add("origin", "origin")

@@ -108,7 +108,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{
 		n.lockState, n.listen, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.startRoles, n.openWebhooks,
-		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.shareMessages, n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
+		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.watchUnrecorded, n.shareMessages, n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
 	} {
 		if err := step(); err != nil {
 			n.Close()
@@ -124,7 +124,7 @@ func (n *Node) join() (err error) {
 	p := n.plan
 	n.self = fleet.Member{Name: p.Name, Roles: p.roles, Zone: p.Zone, Version: Version(), Link: p.linkAddress(), URL: p.doorURL(), Public: p.Public, KeepsState: p.StateDir != ""}
 	if p.has(fleet.Packager) {
-		n.self.HLS = cmp.Or(p.HLSURL, n.self.URL)
+		n.self.HLS, n.self.Records = cmp.Or(p.HLSURL, n.self.URL), p.Record != ""
 	}
 	if p.has(fleet.Edge) {
 		n.self.Size = n.edgeSize()

@@ -51,6 +51,7 @@ func (n *Node) newPackager() (err error) {
 	config := packager.Config{
 		Name: n.plan.Name, Ring: n.ring, Public: n.plan.Public, Record: n.plan.Record, RecordOnly: n.plan.RecordOnly, RecordFor: n.plan.RecordFor, Log: n.log,
 		Alias: n.self.Alias(), Calls: n.calls, Packagers: func() []fleet.Member { return n.fleet.View().WithRole(fleet.Packager) },
+		Missed: func() []fleet.Member { return n.fleet.View().Missed },
 	}
 	if n.plan.FFmpeg != "" {
 		if config.FFmpeg, err = ffmpeg.Find(context.Background(), n.plan.FFmpeg, "aac"); err != nil {

@@ -134,6 +134,7 @@ func TestAPackagerThatIsSlowToMeasureItsRecordingIsWaitedFor(t *testing.T) {
 		slow := c.add("slow", "origin")
 		asked := testkit.Must(packager.New(packager.Config{
 			Name: "asked", Calls: c.add("asked", "edge").calls, Packagers: func() []fleet.Member { return []fleet.Member{{Name: "asked"}, {Name: "slow"}} },
+			Missed: func() []fleet.Member { return nil },
 		}))
 		takes := make(chan time.Duration, 1)
 		rpc.Method[struct{}, []frontdoor.Recording]("hls-recordings").Handle(slow.calls, func(context.Context, struct{}) ([]frontdoor.Recording, error) {
@@ -186,9 +187,6 @@ func TestADeletedRecordingStaysDeniedOnceItsPackagerHasLeft(t *testing.T) {
 
 func TestAPackagerThatStartedLaterDoesNotDenyAnAbsentOnesRecording(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, "the later packager answers 404") {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		origin := c.add("origin", "origin,edge")
@@ -205,4 +203,47 @@ func TestAPackagerThatStartedLaterDoesNotDenyAnAbsentOnesRecording(t *testing.T)
 			t.Errorf("the later packager answers %d", got.status)
 		}
 	})
+}
+
+func TestAPackagerThatStartedAfterABroadcastDeniesOnlyWhatAnAbsentRecorderLacks(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		records, meets bool
+		cup, semi      int
+	}{"met": {true, true, 503, 404}, "never met": {true, false, 503, 503}, "no recorder": {false, false, 404, 404}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			virtual.Test(t, func(t *testing.T) {
+				c := newCluster(t)
+				origin := c.add("origin", "origin,edge")
+				leaves := c.add("leaves", "packager", func(c *Config) {
+					if test.records {
+						c.Record = t.TempDir()
+					}
+				})
+				sender := c.publish(origin, "game", 0)
+				time.Sleep(10 * time.Second)
+				sender.Close()
+				time.Sleep(2 * time.Minute)
+				var later *Node
+				if test.meets {
+					later = c.add("later", "packager")
+					time.Sleep(2 * time.Second)
+				}
+				leaves.fleet.SetDrained()
+				time.Sleep(2 * time.Second)
+				leaves.Close()
+				time.Sleep(30 * time.Second)
+				if !test.meets {
+					c.nodes = c.nodes[:1]
+					later = c.add("later", "packager")
+				}
+				for broadcast, want := range map[string]int{"cup": test.cup, "semi": test.semi} {
+					if got := c.do(http.MethodGet, later.self.URL+"/hls/"+broadcast+"/recordings?token="+c.token(token.Watch, broadcast), ""); got.status != want {
+						t.Errorf("%s gets %d, and not %d", broadcast, got.status, want)
+					}
+				}
+			})
+		})
+	}
 }

@@ -91,15 +91,15 @@ func (p *Packager) measureAt(ctx context.Context, name string, query recordingsQ
 	return recordings, err
 }
 
-// doubtRecording returns a refusal if a packager that has recorded a broadcast is out of service, or does not say what it has.
+// doubtRecording returns a refusal if a packager that may have recorded a broadcast is out of service, or does not say what it has.
 func (p *Packager) doubtRecording(ctx context.Context, broadcast string) error {
-	for _, name := range p.others.of(broadcast) {
+	for _, name := range slices.Concat(p.others.of(broadcast), p.unknownRecorders()) {
 		if slices.ContainsFunc(p.config.Packagers(), func(m fleet.Member) bool { return m.Name == name && !m.Drained }) {
 			if _, err := p.measureAt(ctx, name, recordingsQuery{Broadcast: broadcast}); err == nil {
 				continue
 			}
 		}
-		return signal.Refuse(signal.Unavailable, "a packager that has recorded %s is away", broadcast)
+		return signal.Refuse(signal.Unavailable, "a packager that may have recorded %s is away", broadcast)
 	}
 	return nil
 }

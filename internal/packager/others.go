@@ -23,15 +23,16 @@ const (
 
 // otherRecorders is what a packager knows of the others' recordings, by the packagers' names. It is safe for concurrent use.
 type otherRecorders struct {
-	mu       sync.Mutex
-	failing  map[string]bool          // its latest measurement did not come
-	recorded map[recordedBy]mono.Time // until when it counts
+	mu          sync.Mutex
+	failing     map[string]bool          // its latest measurement did not come
+	recorded    map[recordedBy]mono.Time // until when it counts
+	inventories map[string][]string      // the latest, sorted
 }
 
 type recordedBy struct{ broadcast, packager string }
 
 func newOtherRecorders() *otherRecorders {
-	return &otherRecorders{failing: map[string]bool{}, recorded: map[recordedBy]mono.Time{}}
+	return &otherRecorders{failing: map[string]bool{}, recorded: map[recordedBy]mono.Time{}, inventories: map[string][]string{}}
 }
 
 func (o *otherRecorders) patienceWith(name string) time.Duration {
@@ -61,6 +62,31 @@ func (o *otherRecorders) noteRecording(broadcast, name string, keptFor time.Dura
 		maps.DeleteFunc(o.recorded, func(_ recordedBy, until mono.Time) bool { return until <= soon })
 	}
 	o.recorded[key] = mono.Now().Add(min(cmp.Or(keptFor, rememberRecordersFor), rememberRecordersFor))
+}
+
+// noteInventory takes all the broadcasts that another packager has. Under retention, a broadcast's time runs from its first mention.
+func (o *otherRecorders) noteInventory(name string, theirs inventory) {
+	o.mu.Lock()
+	before := o.inventories[name]
+	o.inventories[name] = theirs.Broadcasts
+	o.mu.Unlock()
+	for _, broadcast := range before {
+		if _, kept := slices.BinarySearch(theirs.Broadcasts, broadcast); !kept {
+			o.forget(broadcast, name)
+		}
+	}
+	for _, broadcast := range theirs.Broadcasts {
+		if _, known := slices.BinarySearch(before, broadcast); !known || theirs.RecordFor == 0 || theirs.RecordFor > rememberRecordersFor {
+			o.noteRecording(broadcast, name, theirs.RecordFor)
+		}
+	}
+}
+
+func (o *otherRecorders) hasInventoryOf(name string) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	_, has := o.inventories[name]
+	return has
 }
 
 // forget is called when another packager has said that it has nothing of a broadcast.

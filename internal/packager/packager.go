@@ -39,6 +39,7 @@ type Config struct {
 
 	Alias     string                // the node's own in the fleet
 	Packagers func() []fleet.Member // the fleet's, alive or absent
+	Missed    func() []fleet.Member // as in fleet.View
 	Calls     *rpc.Endpoint
 }
 
@@ -97,6 +98,7 @@ func New(config Config) (p *Packager, err error) {
 	compare.Handle(config.Calls, p.answerComparison)
 	shareDemand.Handle(config.Calls, p.takeDemand)
 	measureRecordings.Handle(config.Calls, p.ownRecordings)
+	takeInventory.Handle(config.Calls, p.ownInventory)
 	return p, nil
 }
 

@@ -79,6 +79,7 @@ func (p *Packager) startPeer(ctx context.Context, name string) *peer {
 			}
 		}
 	})
+	p.running.Go(func() { p.followInventory(ctx, name) })
 	return &peer{due, stop}
 }
 

@@ -15,7 +15,8 @@ A loss was noticed only from a later frame of the same publication.
 ## The fix
 
 The tree tells the packager when it gives up a publication whose end it has not had, and when it joins one late and not at its first chunk.
-A takeover by another origin that the packager sees within 1.5 s does not count, since no viewer got more. A cut that heals within that time of such a takeover looks the same. Nor can a packager know of a stream that began and ended while it was cut off.
+A takeover by another origin that the packager sees within 1.5 s does not count, since no viewer got more. A cut that heals within that time of such a takeover looks the same.
+The tree says nothing of a stream that began and ended during a cut. So a recorder asks each origin every 5 s for the publications that have ended, and counts those whose epoch it never reached. That misses one whose stream has had another sender by then, or whose origin has stopped.
 
 ## The cost
 
@@ -23,4 +24,4 @@ The death of an origin whose stream nobody continues within 10 s now counts too.
 
 ## The test
 
-`TestARecorderCountsWhatItMissesAtTheEndOrStartOfAPublication` and `TestATakeoverIsNoLossOfTheRecorders` in `internal/node`. `TestARecorderCountsAStreamThatCameAndWentDuringACut` there is expected to fail.
+`TestARecorderCountsWhatItMissesAtTheEndOrStartOfAPublication` and `TestATakeoverIsNoLossOfTheRecorders` in `internal/node`. `TestARecorderCountsAStreamThatCameAndWentDuringACut` is there too.

@@ -39,6 +39,7 @@ type Member struct {
 	Size     Size           `json:"s,omitzero"`  // of its edge
 
 	KeepsState bool `json:"k,omitempty"` // it has a state directory
+	Records    bool `json:"a,omitempty"` // its packager keeps recordings
 }
 
 // Two nodes may be given one name, as by a copied configuration. Both are members, and their link addresses tell them apart.

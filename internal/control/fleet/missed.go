@@ -9,11 +9,14 @@ import (
 // memberlist tells a node that joins only of the living. An absent member may be serving behind a cut, so a
 // node that speaks for the whole fleet must know of it too. Nodes therefore pass the absent on with their member lists.
 
-// absence is one node's word that gossip has given a member up, which was not drained.
+// absence is one node's word that gossip has given a member up. A drained one is passed on only for the sake of its recordings.
 type absence struct {
 	Name  string        `json:"n"`
 	Roles []Role        `json:"r"`
 	Age   time.Duration `json:"a"`
+
+	Drained bool `json:"d,omitempty"`
+	Records bool `json:"e,omitempty"`
 }
 
 // absences returns those that this node has seen or heard of.
@@ -22,8 +25,8 @@ func (r *roster) absences(now mono.Time) (all []absence) {
 	defer r.mu.Unlock()
 	for _, entries := range []map[string]entry{r.entries, r.missed} {
 		for _, e := range entries {
-			if e.absentSince != 0 && !e.Drained {
-				all = append(all, absence{e.Name, e.Roles, now.Sub(e.absentSince)})
+			if e.absentSince != 0 && (!e.Drained || e.Records) {
+				all = append(all, absence{e.Name, e.Roles, now.Sub(e.absentSince), e.Drained, e.Records})
 			}
 		}
 	}
@@ -40,7 +43,7 @@ func (r *roster) hearOf(now mono.Time, absences []absence) {
 		listed[e.Name] = true
 	}
 	for _, a := range absences {
-		e := entry{Member: Member{Name: a.Name, Roles: a.Roles}, absentSince: now.Add(-a.Age)}
+		e := entry{Member: Member{Name: a.Name, Roles: a.Roles, Drained: a.Drained, Records: a.Records}, absentSince: now.Add(-a.Age)}
 		if _, heard := r.missed[a.Name]; !heard && !listed[a.Name] && !e.longGone(now, view) {
 			r.missed[a.Name] = e
 			r.view.Store(nil)

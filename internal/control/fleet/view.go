@@ -24,7 +24,7 @@ type View struct {
 	// Absent holds those that it lately could. They may well be serving: it can
 	// be gossip alone that is blocked, and nothing that plays depends on gossip.
 	Absent []Member
-	// Missed holds those that others had lost before this node could meet them. Only their names and roles are known, and no method returns them.
+	// Missed holds those that others had lost before this node could meet them. Only their Name, Roles, Drained and Records are known, and no method returns them.
 	Missed []Member
 
 	byName    map[string]Member   // and by alias

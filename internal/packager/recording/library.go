@@ -1,7 +1,10 @@
 package recording
 
 import (
+	"errors"
+	"io/fs"
 	"maps"
+	"os"
 	"time"
 
 	"spillway.example/spillway/internal/media"
@@ -38,6 +41,20 @@ func (r *Recorder) Read(id media.StreamID) (*Recording, error) {
 	shared := r.readerOf(id)
 	r.mu.Unlock()
 	return shared.read()
+}
+
+// Broadcasts lists those that have a folder, in order. It waits for the disk.
+func (r *Recorder) Broadcasts() (names []string, err error) {
+	entries, err := os.ReadDir(r.dir.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		if !entry.Type().IsRegular() {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, r.CheckDisk()
 }
 
 // CheckDisk returns an error if the directory's disk is not mounted, so that a file which is not found may still exist. It waits for the disk.
