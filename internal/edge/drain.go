@@ -54,7 +54,7 @@ func (e *Edge) Drain(ctx context.Context) error {
 	pace := time.NewTicker(drainGap)
 	defer pace.Stop()
 	seatedAt := began
-	for waiting, next := e.roster.all(), began; e.roster.len() > 0 || time.Since(seatedAt) < silentWait && slices.ContainsFunc(e.roster.all(), (*viewer).awaitsHeir); {
+	for waiting, next := e.roster.all(), began; e.hasOrExpectsViewers() || time.Since(seatedAt) < silentWait && slices.ContainsFunc(e.roster.all(), (*viewer).awaitsHeir); {
 		if e.roster.len() > 0 {
 			seatedAt = time.Now()
 		}
@@ -74,6 +74,12 @@ func (e *Edge) Drain(ctx context.Context) error {
 		v.session.Close() // it has no seat, and would take one again if it were heard
 	}
 	return nil
+}
+
+// hasOrExpectsViewers reports whether a draining edge has seats that are taken or promised.
+// It asks in the order in which a session arrives, so that none slips between the two questions.
+func (e *Edge) hasOrExpectsViewers() bool {
+	return e.backups != nil && e.backups.Drain() || e.roster.len() > 0
 }
 
 // awaitsHeir reports whether the viewer has connected, and a backup may yet take it. Any goroutine may call it.

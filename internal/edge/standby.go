@@ -99,7 +99,8 @@ func (s standby) TakeOver(m backup.Migration) error {
 
 func (s standby) seat(m backup.Migration) error {
 	e := s.edge
-	if err := e.roomForMigration(e.priceWith(s.viewing.Request, len(s.viewing.Offer.Video), len(s.viewing.Offer.Audio))); err != nil {
+	awaited := m.Promised && e.draining.Load() // see backup.Service.Drain
+	if err := e.roomForMigration(e.priceWith(s.viewing.Request, len(s.viewing.Offer.Video), len(s.viewing.Offer.Audio))); err != nil && !awaited {
 		return err
 	}
 	if !m.HandedOver || !m.Planned { // an owner paces a drain itself

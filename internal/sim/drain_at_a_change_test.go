@@ -5,7 +5,6 @@ import "time"
 func init() {
 	schedules["origins-drain-in-turn"] = schedule{originsDrainInTurn, 6}
 	addKnownIssue("drain-at-a-change-of-origin", edgeDrainsAtAChangeOfOrigin, `had no video`)
-	knownIssues["an-heir-begins-to-drain"] = knownIssue{"migrate-rolling-restart", `had no video .* over 5s`, 110, 1000}
 }
 
 // edgeDrainsAtAChangeOfOrigin has viewers move by a second session while a standby has only its sound on air. They must not miss its first keyframe.

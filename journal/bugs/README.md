@@ -266,6 +266,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
 - [An edge keeps a migrated viewer who is heard, but cannot hear it](heard-viewer-cannot-hear.md)
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
+- [An edge that began to drain lost a session that was on its way to it](heir-begins-to-drain.md)
 - [An edge that cannot measure a migrated viewer's link picks the wrong layer](heir-picks-the-wrong-layer.md)
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)

@@ -5,15 +5,10 @@ Found by: tests, with 200 seeds of each of 31 schedules at 0e2ffa88
 
 | Schedule | Seeds | Failure |
 |---|---|---|
-| `migrate-rolling-restart` | 110 | A viewer has no video for 18 s |
 | `migrate-in-pairs` | 81, 101 | A gap of 1.7 s in the audio, where the limit is 1.2 s |
 | `migrate-fleet-pauses` | 56, 97 | A gap in the video that is about 0.1 s over its limit |
 
 Any change can move them to other seeds. A later run of 150 seeds of each showed this.
-
-**`migrate-rolling-restart`** still fails. An edge begins to drain just as a session is handed to it. It refuses the session as `draining`, and there is no third edge.
-Seating it would not be enough, because `Edge.Drain` has returned by then if the edge was empty. The drain must also wait for the seats that the edge has promised. That is not built.
-`TestKnownIssues/an-heir-begins-to-drain` shows it.
 
 **`migrate-fleet-pauses`** still fails. In seed 97, the pause begins at a keyframe, the sender takes its origin for silent, and the picture stands until the next keyframe. It was traced no further, and has no expected failure.
 

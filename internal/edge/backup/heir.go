@@ -18,7 +18,7 @@ type promise struct {
 // judge gives a verdict on each proposal. The edge has room for so many sessions besides those that are arriving.
 // It keeps no seat for a viewer who has yet to answer, and may be gone.
 func (s *Service) judge(now mono.Time, proposals []Proposal, room int, verdicts []Verdict) {
-	if len(proposals) == 0 {
+	if len(proposals) == 0 || s.draining {
 		return
 	}
 	s.dropLapsedPromises(now)
@@ -38,6 +38,27 @@ func (s *Service) judge(now mono.Time, proposals []Proposal, room int, verdicts 
 			kept.hasSeat, room = true, room-1
 		}
 	}
+}
+
+// promised reports whether the edge still keeps a seat for a hold.
+func (s *Service) promised(now mono.Time, hold HoldID) bool {
+	kept := s.promises[hold]
+	return kept != nil && kept.hasSeat && now <= kept.until
+}
+
+// Drain has the edge promise no more seats. It reports whether a session may yet take one that was promised before.
+// Its last owner cannot take that session back, so the edge must seat it and then hand it over like the others.
+func (s *Service) Drain() (expectsMore bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.draining = true
+	s.runTasks()
+	for hold := range s.promises {
+		if s.promised(mono.Now(), hold) {
+			return true
+		}
+	}
+	return len(s.arriving) > 0
 }
 
 func (s *Service) dropLapsedPromises(now mono.Time) {

@@ -56,6 +56,7 @@ type Service struct {
 	wards    map[string]*ward         // the sessions that it backs up
 	arriving map[string]*ward         // those that it has won, and has yet to seat or pass on
 	promises map[HoldID]*promise
+	draining bool   // it makes no more promises
 	holds    uint64 // the number of the latest. They begin at random, so no other process has the same
 	calls    uint64 // the serial of its latest request
 	contests []*contest

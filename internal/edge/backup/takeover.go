@@ -40,6 +40,7 @@ type Migration struct {
 	StoppedAt    mono.Time      // from when the last owner sends nothing
 	StatedAt     mono.Time      // when the State came
 	HandedOver   bool           // the State is where the last owner stopped, and not some seconds before
+	Promised     bool           // this edge has promised it a seat
 	Viewer       netip.AddrPort // where the last owner reached the viewer; zero if that is not known
 	Renomination uint32         // the round for transport.Session.Renominate
 	HasTaker     bool           // a later backup, at which the session could stay, has a feed and room
@@ -75,6 +76,7 @@ func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) *Migr
 	owned := s.newSession(w.description, l)
 	s.arriving[w.id.Session] = w
 	m := &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, StatedAt: w.notedAt, HandedOver: handedOver, Viewer: w.latest.Path.Peer, service: s, session: owned, ward: w}
+	m.Promised = s.promised(mono.Now(), w.id)
 	if m.Renomination = l.Renominations; w.paths == nil {
 		m.passOnUntil = mono.Now().Add(passOnWithin)
 	}
