@@ -11,6 +11,7 @@ import (
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/sim/virtual"
+	"spillway.example/spillway/lab/senders"
 )
 
 func TestAMessageThatOnlyADeadOriginHadIsStillTheLatest(t *testing.T) {
@@ -20,9 +21,7 @@ func TestAMessageThatOnlyADeadOriginHadIsStillTheLatest(t *testing.T) {
 
 func TestAMessageOutlastsTheOriginAtWhoseDoorItWasPosted(t *testing.T) {
 	t.Parallel()
-	if !testkit.ExpectFailure(t, `brought \["1:0"\], not \["2:0"\]`) {
-		loseTheOnlyOriginWithAMessage(t, 0)
-	}
+	loseTheOnlyOriginWithAMessage(t, 0)
 }
 
 func loseTheOnlyOriginWithAMessage(t *testing.T, door int) {
@@ -69,9 +68,7 @@ func TestARecentMessageOutlastsTheOnlyOrigin(t *testing.T) {
 
 func TestAnOldMessageOutlastsTheOnlyOrigin(t *testing.T) {
 	t.Parallel()
-	if !testkit.ExpectFailure(t, `brought \[\], not \["1:0"\]`) {
-		replaceTheOnlyOrigin(t, time.Minute)
-	}
+	replaceTheOnlyOrigin(t, time.Minute)
 }
 
 func replaceTheOnlyOrigin(t *testing.T, after time.Duration) {
@@ -89,6 +86,80 @@ func replaceTheOnlyOrigin(t *testing.T, after time.Duration) {
 		c.sendGame(1, 1)
 		c.wantMessages(c.joinGame(edge), "1:0")
 	})
+}
+
+func TestAMessageOutlastsOriginsThatAllDieAsItIsConfirmed(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, doors, _ := newMessageFleet(t)
+		sender := c.sendGame(0, 1)
+		c.expect(c.postMessage(c.nodes[0], token.Publish, "1:0"), 204, "")
+		time.Sleep(time.Second)
+		c.expect(c.postMessage(c.nodes[0], token.Publish, "2:0"), 204, "")
+		c.replaceOrigins(2, sender)
+		c.wantMessages(c.joinGame(doors[1]), "2:0")
+	})
+}
+
+func TestAMessageOutlastsTheReplacementOfEveryNodeInTurn(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		origin, old := c.add("one", "origin"), c.add("old", "edge")
+		sender := c.sendGame(0, 1)
+		c.expect(c.postMessage(origin, token.Publish, "1:0"), 204, "")
+		old.Close()
+		c.nodes = c.nodes[:1]
+		edge := c.add("edge", "edge")
+		time.Sleep(time.Second)
+		c.replaceOrigins(1, sender)
+		c.wantMessages(c.joinGame(edge), "1:0")
+	})
+}
+
+func TestAMessageOutlastsAQuickRestartOfTheOnlyNode(t *testing.T) {
+	t.Parallel()
+	restartTheOnlyNode(t, t.TempDir())
+}
+
+func TestAMessageOutlastsTheOnlyNodeWithoutAStateDirectory(t *testing.T) {
+	t.Parallel()
+	if !testkit.ExpectFailure(t, `brought \[\], not \["1:0"\]`) {
+		restartTheOnlyNode(t, "")
+	}
+}
+
+func restartTheOnlyNode(t *testing.T, folder string) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		keepState := func(config *Config) { config.StateDir = folder }
+		only := c.add("all", "origin,edge", keepState)
+		sender := c.sendGame(0, 1)
+		c.expect(c.postMessage(only, token.Publish, "1:0"), 204, "")
+		restartAfter := func(away time.Duration) {
+			sender.Close()
+			only.Close()
+			time.Sleep(away)
+			c.nodes = nil
+			only = c.add("all", "origin,edge", keepState)
+			sender = c.sendGame(0, 1)
+		}
+		restartAfter(timed.Life / 2)
+		c.wantMessages(c.joinGame(only), "1:0")
+		restartAfter(timed.Life)
+		c.wantMessages(c.joinGame(only))
+	})
+}
+
+// replaceOrigins stops the first nodes and their sender, and sends the game to a new origin.
+func (c *cluster) replaceOrigins(count int, sender *senders.Sender) {
+	for _, origin := range c.nodes[:count] {
+		origin.Close()
+	}
+	sender.Close()
+	c.nodes = c.nodes[count:]
+	c.add("new", "origin")
+	c.sendGame(len(c.nodes)-1, 1)
 }
 
 func TestALatePostFromADoorOfThePreviousReleaseIsNotTheLatest(t *testing.T) {

@@ -108,7 +108,8 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{
 		n.lockState, n.listen, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.startRoles, n.openWebhooks,
-		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.watchUnrecorded, n.shareMessages, n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
+		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.watchUnrecorded, n.shareMessages, n.keepMessagesAcrossRestart,
+		n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
 	} {
 		if err := step(); err != nil {
 			n.Close()

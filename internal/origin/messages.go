@@ -162,9 +162,7 @@ func (o *Origin) MergeMessages(theirs timed.Copy) (latest uint64) {
 		return 0
 	}
 	log := o.messages.open(now, theirs.Stream)
-	if theirs.Sending || len(theirs.Messages) > 0 { // two idle origins must not keep each other's log alive
-		log.idleSince = max(log.idleSince, now.Add(-theirs.Idle))
-	}
+	log.idleSince = max(log.idleSince, theirs.IdleSince(now))
 	log.merge(now, theirs.Messages, len(theirs.Messages) > 0 && o.senderOnAir(theirs.Stream) != nil)
 	if latest = log.load().Latest().Serial; latest >= theirs.Latest && len(log.load()) < theirs.Kept {
 		return 0

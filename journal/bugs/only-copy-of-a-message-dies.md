@@ -10,10 +10,22 @@ Found by: a model tester of the clients and connectors
 
 **Cause.** A post is confirmed with one copy once a frame has taken it into the tree, but origins learn nothing from the tree.
 
-**Fix.** The door keeps such a message for 50 s, and offers it to the origins as they do to each other. Refusing posts while any origin is away was rejected, since the death of a standby's origin would stop all captions.
+**Fix.** Two nodes that are no origins keep each stream's latest message. They are chosen in an origin's zone, and on other machines if there are any. The door gives them a message before it says 204, and the origins
+keep them up to date as they do each other, so a new keeper catches up. A keeper offers a message to the origins once none has shown for 0.6 s that it has it, until the stream has had no sender for 50 s.
+A door also keeps a message that some origin lacks, in case it reaches no keeper.
 
-**What remains.** If the door is that origin's own, or dies with it, no copy is left. Nor is one if all origins stop over 50 s after the post, or if several that all had it die together. Origins would have to keep messages on disk. Viewers who stayed have had the message.
+A fleet of one node has no keeper. So an origin with a state directory stores its latest messages as it stops, and removes the file as it starts.
 
-**Cost.** Such a door calls each origin four times a second meanwhile.
+**Tries that failed, or were dropped.**
 
-**Tests.** `TestAMessageThatOnlyADeadOriginHadIsStillTheLatest` and `TestARecentMessageOutlastsTheOnlyOrigin`. `TestAMessageOutlastsTheOriginAtWhoseDoorItWasPosted` and `TestAnOldMessageOutlastsTheOnlyOrigin` are expected to fail.
+- At first only the door kept a copy, for 50 s after the post. That missed a door which is the origin's own, and every older message.
+- Refusing posts while any origin is away would let the death of a standby's origin stop all captions.
+- Relays and edges could read messages from the frames. But with over 8 streams, they get no frames of a stream that nobody watches.
+- Storing each message before its 204 would let a disk that hangs stop all posts. Storing it afterwards would bring back an older message as the latest after a crash.
+
+**What remains.** The message is lost if all origins and both keepers are down at one time, and no origin has stored it. A door that reaches no keeper in 0.2 s confirms the post anyway. Viewers who stayed have had the message.
+
+**Cost.** Each origin calls two more nodes four times a second while any stream has a message. A post takes one more round trip, of at most 0.2 s.
+
+**Tests.** `TestAMessageThatOnlyADeadOriginHadIsStillTheLatest` and the tests named `...Outlasts...` in `internal/node/message_copies_test.go`, and `timed/hints_test.go`.
+`TestAMessageOutlastsTheOnlyNodeWithoutAStateDirectory` is expected to fail.

@@ -108,6 +108,14 @@ type Copy struct {
 	Latest uint64 `codec:",omitempty"`
 }
 
+// IdleSince returns when the stream last had a sender, or zero if the copy is no news of that. Two idle nodes must not keep each other's messages alive.
+func (c Copy) IdleSince(now mono.Time) mono.Time {
+	if !c.Sending && len(c.Messages) == 0 {
+		return 0
+	}
+	return now.Add(-c.Idle)
+}
+
 // CopyOf returns the copy of a message that has just been posted.
 func CopyOf(stream media.StreamID, message Message) Copy {
 	return Copy{Stream: stream, Messages: []Aged{{Message: message}}}
