@@ -4,7 +4,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
-- [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
 - [A damaged packet that reads as an SPS stops the video](stray-sps-stops-video.md)
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
@@ -107,6 +106,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
 - [A refused post from an old release's door overtakes a confirmed one](old-door-posts-late.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)

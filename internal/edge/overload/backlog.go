@@ -20,6 +20,11 @@ func (p *path) boundBacklog() {
 		return
 	}
 	wait, rate, grew := p.backlog(max(p.soundFrom, p.cutAt+round))
+	// Small packets are charged for more bits than they have, and those of a keyframe are not. A rate that may be
+	// mostly a keyframe's does not show that lowest layers of small packets are too much, so that is left to the rounds.
+	if p.earlier.Bits <= leastCharge*p.earlier.Packets && rate.Bits < p.earlier.Bits {
+		return
+	}
 	if c := p.capacity(); grew && (!p.enforced() || rate.share(c)*near <= 1) {
 		p.heardAt, p.queue.longest = p.present, wait
 		p.overflowed(rate.Times(cruiseGain), p.limited() && p.sending().share(c) > holdFrom)

@@ -3,8 +3,6 @@ package overload
 import (
 	"testing"
 	"time"
-
-	"spillway.example/spillway/internal/base/testkit"
 )
 
 func TestAPathThatNarrowsBehindADeepQueueIsLimitedWithinASecond(t *testing.T) {
@@ -43,9 +41,6 @@ func TestAFarOverstatedPathIsLimitedBeforeItsQueueOverflows(t *testing.T) {
 }
 
 func TestABacklogOfKeyframesSetsNoLimitBelowLowestLayersOfSmallPackets(t *testing.T) {
-	if testkit.ExpectFailure(t, `the lowest layers are charged`) {
-		return
-	}
 	m := newModel(1)
 	m.layers[Bottom], m.queueLimit = Rate{leastCharge, 1}.Times(150), 2
 	m.seat(crowd).narrow(0.3, false) // they are charged 0.36, and the model knows nothing of their true size
