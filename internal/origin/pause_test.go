@@ -17,3 +17,25 @@ func TestASenderThatHasStayedIsAskedSoonAfterAShortPause(t *testing.T) {
 		}
 	})
 }
+
+func TestAPictureThatAStallCutInTwoDoesNotGoAheadOfTheRest(t *testing.T) {
+	c := newCamera(t, 1, 3000)
+	const victim, stall = group + 5, 200 // frames
+	for n := range victim + stall {
+		units, at := c.shoot()
+		payloads := cut(units...)
+		if n == victim {
+			c.send(at, false, payloads[0])
+			for range stall {
+				c.wait()
+			}
+			payloads = payloads[1:]
+		}
+		c.send(at, true, payloads...)
+		if c.wait(); len(c.delivered) == victim+1 {
+			t.Fatal("the picture has gone out alone")
+		}
+	}
+	c.rest()
+	c.wantAllBut(0, 0)
+}

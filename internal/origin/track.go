@@ -114,6 +114,11 @@ type candidate struct {
 	proof              *h264.Proof // nil if its marker proves it whole
 }
 
+// showsItsEnd reports whether the frame's own packets show it to be whole. Any other may have been so long before the next one showed it.
+func (c candidate) showsItsEnd() bool {
+	return c.end == assemble.Marked && (c.proof == nil || c.proof.Verdict() == h264.Whole)
+}
+
 // deliver takes a frame from the assembler. It leaves for the timeline as soon as it, and all before it, are proved whole.
 func (t *upTrack) deliver(now mono.Time, assembled *assemble.Frame) {
 	c := candidate{timestamp: assembled.Timestamp, arrived: assembled.Arrived, assembled: now, end: assembled.End}
@@ -230,6 +235,9 @@ func (t *upTrack) pass(now mono.Time, c candidate) {
 		frame.Layers = t.layers
 		t.keyframes++
 		t.oversizedBefore = t.tooLarge()
+	}
+	if c.showsItsEnd() {
+		t.timeline.Ended(now, t.slot, c.arrived)
 	}
 	t.timeline.Add(now, frame, c.timestamp, c.arrived)
 	if t.slot != media.Audio {

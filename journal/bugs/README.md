@@ -107,6 +107,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Fixed
 
 - [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
+- [A browser froze a second time after an encoder's stall](second-freeze-after-a-stall.md)
 - [A refused post from an old release's door overtakes a confirmed one](old-door-posts-late.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)

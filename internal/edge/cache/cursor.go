@@ -140,7 +140,7 @@ func (c *Cursor) Cap(capped bool) { c.capped = capped }
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
-	if now < c.due || !c.placed() || c.publication == nil || c.lastSent != nil || c.parked {
+	if now < c.due || !c.placed() || c.publication == nil || c.lastSent != nil || c.parked || c.gathers(now) {
 		return nil, 0
 	}
 	track, f := c.choose(now)

@@ -43,6 +43,8 @@ type Frame struct {
 	size    int // of its payloads
 	arrived mono.Time
 	delayed time.Duration // by the sender's uplink and the tiers above, beyond the quickest that a frame reaches the origin
+
+	endsPause bool // it is the first that was held after a pause
 }
 
 // originAt returns when the origin had the frame, to within its Doubt.
@@ -154,6 +156,7 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 	}
 	transit := now.Sub(0) - f.Position.Duration()
 	f.delayed = transit - t.transit.Add(now, transit-f.Age)
+	f.endsPause = t.endsPause(f)
 	t.measure(f)
 	t.makeRoom(f)
 	t.cramped.Store(!f.Key && t.at(t.first) == t.key.Load() && (f.number-t.first > maxFrames-maxFrames/crampedOneIn || t.bytes > maxBytes-maxBytes/crampedOneIn))

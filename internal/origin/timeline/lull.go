@@ -35,6 +35,7 @@ type lull struct {
 	stops    bool      // the clock has been shown to stop
 	rare     bool      // one silence has followed another on a clear path, so the frames are simply that far apart
 	oneSided bool      // the other kind of media went on through the latest silence
+	cutAt    mono.Time // when a frame last ended that had a silence within it
 
 	endedAt mono.Time      // of the latest silence; zero unless that is yet to be explained
 	silent  media.Position // how long the unexplained silences were
@@ -48,7 +49,20 @@ type lull struct {
 func (l *lull) open() bool { return l.endedAt != 0 }
 
 func (l *lull) waiting(now mono.Time) bool {
-	return l.open() && !l.backlog && now.Sub(l.endedAt) < longestWait
+	return l.open() && !l.backlog && now.Sub(l.endedAt) < longestWait || l.cut(now)
+}
+
+// Ended says that the frame which is added next has only just had its last packet. If a silence fell within it, its arrival
+// shows nothing of that. So it waits for the next frame, which does.
+func (t *Timeline) Ended(now mono.Time, slot media.TrackID, arrived mono.Time) {
+	if l, _ := t.lullOf(&t.tracks[slot]); media.Ticks(now.Sub(max(l.heardAt, arrived))) > jumpLate {
+		l.cutAt = now
+	}
+}
+
+// cut reports whether a silence fell within the latest frame, and the next may be about to come.
+func (l *lull) cut(now mono.Time) bool {
+	return media.Ticks(l.cutAt.Sub(l.heardAt)) > jumpLate && media.Ticks(now.Sub(l.cutAt)) < bunchTime
 }
 
 func (l *lull) close() { l.endedAt, l.silent = 0, 0 }

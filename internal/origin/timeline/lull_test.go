@@ -289,3 +289,25 @@ func TestAnEncoderThatHurriesALittleAfterAStallLeapsInTheSilence(t *testing.T) {
 		}
 	}
 }
+
+// If that frame went ahead, viewers would see the picture move once and then freeze again.
+func TestAFrameThatAStallCutInTwoWaitsWithThoseAfterIt(t *testing.T) {
+	for name, more := range map[string]bool{"more follow": true, "it is the last": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCall(t, rand.New(rand.NewPCG(1, 1)), 0)
+			c.run(5 * time.Second)
+			cut, before := c.next, len(c.frames[0])
+			taken := time.Duration(cut) * frameTime
+			c.next, c.stood, c.sends = cut+201, 200*frameTime, float64(cut+201)
+			c.now, c.makes = mono.Start.Add(taken+c.stood), func(media.TrackID, int) bool { return more }
+			c.Ended(c.now, 0, mono.Start.Add(taken))
+			c.Add(c.now, &media.Frame{Width: uint16(cut)}, c.bases[0]+media.Ticks(taken).Timestamp(media.H264), mono.Start.Add(taken))
+			for end := c.now.Add(longestWait); len(c.frames[0]) == before && c.now < end; {
+				c.run(frameTime)
+			}
+			if got := len(c.frames[0]) - before; got == 0 || more && got == 1 {
+				t.Errorf("the picture goes on with %d frames", got)
+			}
+		})
+	}
+}
