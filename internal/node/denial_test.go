@@ -51,3 +51,34 @@ func TestOneDoorsRefusalOfATokenThatHasWorkedEndsNoSender(t *testing.T) {
 		})
 	}
 }
+
+// unrouted stands for a proxy that has no route for a returning sender until some time.
+type unrouted struct {
+	http.RoundTripper
+	until time.Time
+}
+
+func (u unrouted) RoundTrip(r *http.Request) (*http.Response, error) {
+	if !r.URL.Query().Has("resume") || time.Now().After(u.until) {
+		return u.RoundTripper.RoundTrip(r)
+	}
+	return &http.Response{StatusCode: http.StatusNotFound, Request: r, Body: io.NopCloser(strings.NewReader("no route"))}, nil
+}
+
+func TestAProxyThatHasLostItsRouteEndsNoSender(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		fleet := newCluster(t)
+		first, edge := fleet.add("first", "origin"), fleet.add("edge", "edge")
+		direct := http.DefaultTransport
+		http.DefaultTransport = unrouted{direct, time.Now().Add(50 * time.Second)}
+		sender := fleet.publish(edge, "game", 0)
+		t.Cleanup(func() { http.DefaultTransport = direct })
+		second := fleet.add("second", "origin")
+		<-first.Drain()
+		time.Sleep(time.Minute)
+		if back := len(second.report().Senders) > 0; sender.Err() != nil || !back {
+			t.Errorf("it is back: %t; it has ended with %v", back, sender.Err())
+		}
+	})
+}

@@ -96,7 +96,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
-- [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
@@ -108,6 +107,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
 - [A browser froze a second time after an encoder's stall](second-freeze-after-a-stall.md)
+- [An export that was sent again brought its old timed messages](export-brings-old-messages.md)
+- [A proxy's 404 ended the Go clients and the gateway's feeds](proxy-refusal-ends-clients.md)
 - [A refused post from an old release's door overtakes a confirmed one](old-door-posts-late.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)
@@ -583,3 +584,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A restart after a rotation stops a public fleet's live HLS players](restart-forgets-retired-keys.md)
 - [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
 - [A deleted recording is called unavailable once a packager has left](deleted-recording-called-unavailable.md)
+- [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)

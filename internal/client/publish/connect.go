@@ -105,7 +105,7 @@ func (p *Publisher) ask(ctx context.Context, patient bool, failed func(error)) (
 			p.policy.OneOfferADoor = p.foreign
 			p.doors = p.doors.Learn(r.granted.Doors)
 		}
-		refusal, _ := errors.AsType[*dial.RefusedError](r.err)
+		refusal, refused := errors.AsType[*dial.RefusedError](r.err)
 		refusal = cmp.Or(refusal, &dial.RefusedError{})
 		if p.misdated(r, signal.Reason(refusal.Reason) == signal.Replaced) {
 			if r.err == nil {
@@ -115,7 +115,7 @@ func (p *Publisher) ask(ctx context.Context, patient bool, failed func(error)) (
 			p.policy.Begin(0)
 			continue
 		}
-		if r.err == nil || isFinal(r.err) && !p.policy.Doubts(signal.Reason(refusal.Reason)) {
+		if r.err == nil || isFinal(r.err) && (!refused || !p.policy.Doubts(refusal.Status, signal.Reason(refusal.Reason))) {
 			return r, false
 		}
 		p.doors = p.doors.Learn(refusal.Doors)

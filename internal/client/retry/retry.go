@@ -4,6 +4,7 @@
 package retry
 
 import (
+	"net/http"
 	"slices"
 	"time"
 
@@ -49,6 +50,7 @@ type Policy struct {
 	spent   mono.Time // when every offer that was sent will have been earned back
 	granted mono.Time // when the last session was
 	doubts  int       // how many more refusals of its token it will not believe
+	worked  bool      // some offer has been granted
 	search  *search
 }
 
@@ -168,11 +170,17 @@ func (o Offer) EndScouting() {
 }
 
 // Granted ends the search with a session.
-func (p *Policy) Granted(now mono.Time) { p.search, p.granted, p.doubts = nil, now, denialsBelieved-1 }
+func (p *Policy) Granted(now mono.Time) {
+	p.search, p.granted, p.doubts, p.worked = nil, now, denialsBelieved-1, true
+}
 
 // Doubts counts a refusal that would end the client, and reports whether to ask on all the same. If its token has
 // worked, the fault may be that of one door behind a balancer.
-func (p *Policy) Doubts(reason signal.Reason) bool {
+// If its address has worked, a refusal that has no reason and is not about credentials may be a proxy's, so it is never believed.
+func (p *Policy) Doubts(status int, reason signal.Reason) bool {
+	if reason == "" {
+		return p.worked && status != http.StatusUnauthorized && status != http.StatusForbidden
+	}
 	if reason != signal.Unauthorized || p.doubts == 0 {
 		return false
 	}

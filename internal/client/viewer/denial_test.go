@@ -27,3 +27,20 @@ func TestOneDoorsRefusalOfATokenThatHasWorkedEndsNoViewer(t *testing.T) {
 		})
 	}
 }
+
+func TestAProxyThatHasLostItsRouteEndsNoViewer(t *testing.T) {
+	for _, status := range []int{http.StatusBadRequest, http.StatusNotFound, http.StatusRequestTimeout, http.StatusMisdirectedRequest} {
+		inWorld(t, func(w *world) {
+			w.run(2 * time.Second)
+			working := w.door
+			w.door = func(string) (*dial.Grant, error) { return nil, &dial.RefusedError{Status: status} }
+			w.edges[0].dead = true
+			w.run(time.Minute)
+			w.door = working
+			w.run(5 * time.Second)
+			if playing := w.viewer.Stats(w.now).Playing; w.ended != nil || !playing {
+				t.Errorf("after a minute of status %d: playing: %t; ended: %v", status, playing, w.ended)
+			}
+		})
+	}
+}

@@ -221,7 +221,7 @@ func (v *Viewer) end(now mono.Time, err error) {
 func (v *Viewer) setback(now mono.Time, err error, exhausted bool) {
 	v.observer.Failed(now, err)
 	refusal, refused := errors.AsType[*dial.RefusedError](err)
-	lasting := refused && !refusal.Temporary() && !v.policy.Doubts(signal.Reason(refusal.Reason))
+	lasting := refused && !refusal.Temporary() && !v.policy.Doubts(refusal.Status, signal.Reason(refusal.Reason))
 	switch {
 	case lasting && v.current != nil && refusal.Reason != string(signal.Revoked):
 		v.policy.End()

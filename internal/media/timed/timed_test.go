@@ -1,4 +1,4 @@
-package timed
+package timed_test
 
 import (
 	"bytes"
@@ -9,24 +9,25 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec/h264"
+	"spillway.example/spillway/internal/media/timed"
 )
 
 var slice = []byte{0x41, 0x9a}
 
 // write returns the messages that a viewer finds in the next frame.
-func write(w *Writer, layer media.TrackID, key bool, recent ...Message) []Message {
-	return writeAt(w, layer, w.newest+1, key, recent...)
+func write(w *timed.Writer, layer media.TrackID, key bool, recent ...timed.Message) []timed.Message {
+	return writeAt(w, layer, w.Newest()+1, key, recent...)
 }
 
-func writeAt(w *Writer, layer media.TrackID, at media.Position, key bool, recent ...Message) (found []Message) {
-	var log Log
+func writeAt(w *timed.Writer, layer media.TrackID, at media.Position, key bool, recent ...timed.Message) (found []timed.Message) {
+	var log timed.Log
 	for _, message := range recent {
-		log = log.With(Entry{Message: message})
+		log = log.With(timed.Entry{Message: message})
 	}
 	frame := &media.Frame{Codec: media.H264, Track: layer, Position: at, Key: key, Payloads: [][]byte{slice}}
 	w.Write(frame, log, 0)
 	for kind, payload := range h264.SEI(testkit.Must(h264.Format{}.Unpack(nil, frame.Payloads))) {
-		if message, ok := Parse(kind, payload); ok {
+		if message, ok := timed.Parse(kind, payload); ok {
 			found = append(found, message)
 		}
 	}
@@ -34,14 +35,14 @@ func writeAt(w *Writer, layer media.TrackID, at media.Position, key bool, recent
 }
 
 func TestEachLayerCarriesEachMessageOnceAndTheLatestInItsKeyframes(t *testing.T) {
-	a, b, c, d := Message{Serial: 1, Text: "a"}, Message{Serial: 2, Text: "b"}, Message{Serial: 3, Text: "c"}, Message{Serial: 4, Text: ""}
-	w := NewWriter(b)
-	for i, step := range []struct{ got, want []Message }{
-		{write(&w, 0, true, a, b), []Message{b}},
+	a, b, c, d := timed.Message{Serial: 1, Text: "a"}, timed.Message{Serial: 2, Text: "b"}, timed.Message{Serial: 3, Text: "c"}, timed.Message{Serial: 4, Text: ""}
+	w := timed.NewWriter(b)
+	for i, step := range []struct{ got, want []timed.Message }{
+		{write(&w, 0, true, a, b), []timed.Message{b}},
 		{write(&w, 0, false, a, b), nil},
-		{write(&w, 0, false, a, b, c, d), []Message{c, d}},
-		{write(&w, 1, true, a, b, c, d), []Message{c, d}},
-		{write(&w, 0, true, a, b, c, d), []Message{d}},
+		{write(&w, 0, false, a, b, c, d), []timed.Message{c, d}},
+		{write(&w, 1, true, a, b, c, d), []timed.Message{c, d}},
+		{write(&w, 0, true, a, b, c, d), []timed.Message{d}},
 	} {
 		if !slices.Equal(step.got, step.want) {
 			t.Errorf("frame %d has %v", i, step.got)
@@ -53,10 +54,10 @@ func TestEachLayerCarriesEachMessageOnceAndTheLatestInItsKeyframes(t *testing.T)
 func TestAChangeOfLayersLosesNoMessage(t *testing.T) {
 	const change, pictures = 20, 40
 	for lag := -10; lag <= 10; lag++ {
-		var w Writer
-		var posted, before, after []Message
+		var w timed.Writer
+		var posted, before, after []timed.Message
 		for tick := range pictures {
-			posted = append(posted, Message{Serial: uint64(tick + 1), Text: "m"})
+			posted = append(posted, timed.Message{Serial: uint64(tick + 1), Text: "m"})
 			if at := tick - max(-lag, 0); at >= 0 {
 				if found := writeAt(&w, 0, media.Position(at), at%change == 0, posted...); at < change {
 					before = append(before, found...)
@@ -68,7 +69,7 @@ func TestAChangeOfLayersLosesNoMessage(t *testing.T) {
 				}
 			}
 		}
-		var shown []Message
+		var shown []timed.Message
 		for _, message := range slices.Concat(before, after) {
 			if len(shown) == 0 || message.Serial > shown[len(shown)-1].Serial {
 				shown = append(shown, message)
@@ -81,9 +82,9 @@ func TestAChangeOfLayersLosesNoMessage(t *testing.T) {
 }
 
 func TestTextOfEveryLengthFitsOnePayload(t *testing.T) {
-	for length := range MaxTextBytes + 1 {
-		message := Message{Serial: 1 << 52, Text: strings.Repeat("\x01", length)}
-		if unit := message.unit(); len(unit) > media.MaxPayload || !IsUnit(unit) || !slices.Equal(write(new(Writer), 0, false, message), []Message{message}) {
+	for length := range timed.MaxTextBytes + 1 {
+		message := timed.Message{Serial: 1 << 52, Text: strings.Repeat("\x01", length)}
+		if unit := message.Unit(); len(unit) > media.MaxPayload || !timed.IsUnit(unit) || !slices.Equal(write(new(timed.Writer), 0, false, message), []timed.Message{message}) {
 			t.Fatalf("a text of %d bytes makes % x", length, unit)
 		}
 	}
@@ -100,10 +101,10 @@ func TestASendersOwnSEIIsReadWithoutItsEscapes(t *testing.T) {
 }
 
 func FuzzSEI(f *testing.F) {
-	f.Add(slices.Concat([]byte{0, 0, 1}, Message{Serial: 7, Text: "1:0"}.unit(), []byte{0, 0, 1}, slice))
+	f.Add(slices.Concat([]byte{0, 0, 1}, timed.Message{Serial: 7, Text: "1:0"}.Unit(), []byte{0, 0, 1}, slice))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		for kind, payload := range h264.SEI(frame) {
-			if message, _ := Parse(kind, payload); len(payload) > len(frame) || len(message.Text) > len(payload) {
+			if message, _ := timed.Parse(kind, payload); len(payload) > len(frame) || len(message.Text) > len(payload) {
 				t.Fatalf("%d bytes hold a payload of %d", len(frame), len(payload))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec/h264/slicedata"
+	"spillway.example/spillway/internal/media/timed"
 )
 
 // maxCarried bounds the bytes of the units that wait for a picture.
@@ -112,6 +113,7 @@ func (r *Recutter) carry(units [][]byte, doubted bool) error {
 
 // absorb returns the parameter sets after a frame, and its units that are still to be sent. It drops delimiters (RTP marks
 // frames itself, and one must not follow the sets that we put first) and the types that RFC 6184 has receivers ignore.
+// It also drops the timed messages of a recording that is sent again, since nobody has posted those to this stream.
 func (r *Recutter) absorb(units [][]byte) (sets parameterSets, rest [][]byte, err error) {
 	sets, rest = r.sets, units[:0]
 	for _, unit := range units {
@@ -120,7 +122,7 @@ func (r *Recutter) absorb(units [][]byte) (sets parameterSets, rest [][]byte, er
 			if sets, err = sets.with(unit); err != nil {
 				return sets, nil, err
 			}
-		case kind == typeDelimiter, kind == 0, kind >= typeSTAPA:
+		case kind == typeDelimiter, kind == 0, kind >= typeSTAPA, timed.IsUnit(unit):
 		case kind == typeSEI:
 			recoveryPoint, _ := parseSEI(unit)
 			r.recoveryPoint = r.recoveryPoint || recoveryPoint
