@@ -178,12 +178,21 @@ func (p *Packager) Missed(id media.StreamID, since mono.Time) {
 	if since >= p.startedAt {
 		p.lose(id, hls.ErrMissed)
 	}
+	p.post(func() { p.noteMissed(id) })
+}
+
+func (p *Packager) noteMissed(id media.StreamID) {
+	if s := p.streams[id]; s != nil {
+		s.update((*hls.Stream).NoteMissed)
+	}
 }
 
 // End implements cascade.Sink.
 func (p *Packager) End(id media.StreamID) {
 	p.post(func() {
-		p.endings.note(p.tree, id)
+		if p.endings.note(p.tree, id); p.isUnwanted(id) {
+			p.noteMissed(id)
+		}
 		p.end(id)
 	})
 }
@@ -231,10 +240,14 @@ func (p *Packager) forgetExpired() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.streams, func(id media.StreamID, s *stream) bool {
-		// One that nobody wanted may have ended only here. If it is asked for again, it begins as it would at a new packager.
-		unwanted := p.tree.Listed() != nil && p.demand.since(id) == 0 && !p.records(id)
-		return s.state.Expired(mono.Now()) || unwanted && !s.state.Live()
+		// One that is asked for again begins as it would at a new packager.
+		return s.state.Expired(mono.Now()) || p.isUnwanted(id) && !s.state.Live()
 	})
+}
+
+// isUnwanted reports whether the tree may have ended a stream only here, because nobody asks for it.
+func (p *Packager) isUnwanted(id media.StreamID) bool {
+	return p.tree.Listed() != nil && p.demand.since(id) == 0 && !p.records(id)
 }
 
 func (p *Packager) stream(id media.StreamID) *stream {

@@ -2,13 +2,20 @@ package packager
 
 import (
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/cascade/wire"
+	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hlstest"
 	"spillway.example/spillway/internal/packager/recording"
 )
 
@@ -44,5 +51,54 @@ func TestAStreamThatCannotBeRecordedIsNamed(t *testing.T) {
 	p.add(media.StreamID{Broadcast: "cup", Stream: "game"}, &media.Frame{Codec: media.VP8, Key: true}, time.Now())
 	if warnings := p.RecordingWarnings(); len(warnings) != 1 || !strings.Contains(warnings[0], "cup/game is not being recorded") {
 		t.Errorf("the warnings are %q", warnings)
+	}
+}
+
+type fedTree struct{ Tree }
+
+func (fedTree) Ready() bool                                       { return true }
+func (fedTree) Listed() []wire.Listing                            { return nil }
+func (fedTree) RequestKeyframe(media.StreamID, media.TrackID)     {}
+func (fedTree) Fetch([]media.StreamID, func(media.StreamID) bool) {}
+
+// joinLive returns the playlist that a player gets 17 s into a stream whose keyframes are 10 s apart, and whose timeline is a minute ahead.
+func joinLive(t *testing.T, began time.Time, query string, header http.Header) hlstest.Playlist {
+	t.Helper()
+	p := &Packager{tree: fedTree{}, streams: map[media.StreamID]*stream{}, keys: keys{ring: testkit.Must(secret.Parse(secret.Generate()))}}
+	id, start := media.StreamID{Broadcast: "cup", Stream: "game"}, media.Position(began.Unix()+60)*media.Second
+	sender := hlstest.Sender{Publication: media.Publication{Name: 1}, FrameRate: 25, Group: 10 * time.Second, Height: 90}
+	for _, frame := range sender.Frames(start, start+17*media.Second) {
+		p.add(id, frame, began.Add((frame.Position - start).Duration()))
+	}
+	get := func(address string) string {
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/"+address, nil)
+		r.Header = header
+		testkit.Must(0, p.ServePlaylist(w, r, frontdoor.PlaylistRequest{Stream: id, Name: r.URL.Path[1:], Query: r.URL.Query()}))
+		return w.Body.String()
+	}
+	return hlstest.Parse(get(regexp.MustCompile(`video0.*`).FindString(get("index.m3u8" + query))))
+}
+
+func TestALiveIndexCorrectsTheDatesOfATimelineThatIsAhead(t *testing.T) {
+	began := time.Unix(1_800_000_000, 0)
+	for query, want := range map[string]time.Duration{"": 0, "?continuous=1": time.Minute} {
+		if ahead := joinLive(t, began, query, nil).Segments[0].Time.Sub(began); ahead != want {
+			t.Errorf("with %q, the dates are %v ahead", query, ahead)
+		}
+	}
+}
+
+func TestOnlyChromiumsOwnPlayerStaysBehindForAKeyframe(t *testing.T) {
+	count := func(header http.Header) int {
+		return len(joinLive(t, time.Unix(1_800_000_000, 0), "", header).Segments)
+	}
+	newest := count(nil)
+	for element, behind := range map[string]bool{"video": true, "empty": false} {
+		header := http.Header{"Sec-Fetch-Dest": {element}}
+		other := count(header)
+		header.Set("Sec-CH-UA-Mobile", "?0")
+		if chromium := count(header); other != newest || chromium < newest != behind {
+			t.Errorf("for %q, Chromium gets %d segments and another browser %d, of %d", element, chromium, other, newest)
+		}
 	}
 }

@@ -21,12 +21,14 @@ import (
 const (
 	// maxWait is how long a request is held for something that has not come: twice the longest segment.
 	maxWait = 8 * time.Second
-	// continuous is the parameter that asks for live playlists without discontinuities.
+	// continuous is the parameter that asks for live playlists without discontinuities, and whose dates are the timeline. Our player needs both.
 	continuous = "continuous"
 	// lineage is the parameter by which the index ties a player to one history of senders. See hls.Lineage.
 	lineage = "lineage"
 	// behind is the parameter that has a live playlist leave out that many of the newest segments.
 	behind = "behind"
+	// ahead is the parameter that takes that many seconds off a live playlist's dates. The index fixes it, since packagers' clocks differ and their playlists must not.
+	ahead = "ahead"
 
 	// A cache may keep the answer to a blocking reload, since its address names a moment. Any other playlist is soon out of date.
 	cacheBlocking, cacheCurrent = "public, max-age=6", "public, max-age=1"
@@ -126,10 +128,15 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	if request.Query.Get("audio") == hls.AAC.String() {
 		s.await(soon, (*hls.Stream).MomentForAAC)
 	}
-	var segmentsBehind int
-	if forChromium {
-		s.read(func(state *hls.Stream) { segmentsBehind = state.BehindForKeyframe() })
-	}
+	shifts := url.Values{}
+	s.read(func(state *hls.Stream) {
+		if segments := state.BehindForKeyframe(); segments > 0 && forChromium {
+			shifts.Set(behind, strconv.Itoa(segments))
+		}
+		if seconds := state.SecondsAhead(); seconds != 0 && request.Query.Get(continuous) != "1" {
+			shifts.Set(ahead, strconv.Itoa(seconds))
+		}
+	})
 	if offers[0].Rendition.IsVideo() {
 		offers = append(offers, p.commentaries(request, newest)...)
 	}
@@ -142,9 +149,7 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		query := keep(request.Query, "token", continuous)
 		query.Set(lineage, offer.Lineage)
 		query.Set(signingKey, p.keys.currentName())
-		if segmentsBehind > 0 {
-			query.Set(behind, strconv.Itoa(segmentsBehind))
-		}
+		maps.Copy(query, shifts)
 		if offer.Commentary != "" {
 			address.Path = "../" + offer.Commentary + "/" + address.Path
 		}
@@ -198,6 +203,10 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	if err != nil || segmentsBehind < 0 || segmentsBehind > hls.MaxBehind {
 		return nil, signal.Refuse(signal.BadRequest, "behind= must be from 0 to %d segments", hls.MaxBehind)
 	}
+	secondsAhead, err := strconv.ParseInt(cmp.Or(request.Query.Get(ahead), "0"), 10, 31)
+	if err != nil {
+		return nil, signal.Refuse(signal.BadRequest, "ahead= must be a number of seconds; take this playlist's address from index.m3u8")
+	}
 	s, err := p.liveStream(request.Stream)
 	if err != nil {
 		return nil, err
@@ -229,6 +238,7 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	if request.Query.Get(continuous) == "1" {
 		playlist.DropDiscontinuities()
 	}
+	playlist.SetBack(media.Position(secondsAhead) * media.Second)
 	return playlist.Text(p.addresses(request)), nil
 }
 

@@ -23,7 +23,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
-- [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
@@ -54,7 +53,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
 - [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
 - [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
-- [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
 - [An edge's death uncovered other edges' sessions for a quarter of a second](new-panel-uncovers-sessions.md)
@@ -100,7 +98,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
-- [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
 - [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
 
 ## Fixed
@@ -109,6 +106,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A browser froze a second time after an encoder's stall](second-freeze-after-a-stall.md)
 - [An export that was sent again brought its old timed messages](export-brings-old-messages.md)
 - [A proxy's 404 ended the Go clients and the gateway's feeds](proxy-refusal-ends-clients.md)
+- [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
+- [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
+- [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
+- [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
+- [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A refused post from an old release's door overtakes a confirmed one](old-door-posts-late.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)

@@ -1,6 +1,6 @@
 # All commentaries play at once while their stream is away
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester of the pages (web-3)
 
@@ -10,6 +10,8 @@ Found by: a model tester of the pages (web-3)
 
 **Fix.** The player keeps what it knows of a commentary while the door's list cannot tell.
 
-**Still open.** A player that starts while only commentaries are live plays them all. Nothing tells those from a broadcast of several audio streams, which must stay playable.
+For a player that starts meanwhile, the door lets the first of `game.es` and `game.fr` take the stream's place, and names the other as its commentary.
 
-**Tests.** "commentaries stay commentaries while their stream is away" in `web/test/lineup.test.js`. The test after it is expected to fail.
+**Cost.** The menu calls the first one "Original" until `game` is live. Only languages of two letters count, since `mic.1` and `room.mix` may belong to a broadcast of several audio streams. So may `es` and `fr` with nothing beside them. Those all play.
+
+**Tests.** "commentaries stay commentaries while their stream is away" in `web/test/lineup.test.js`. The test after it, and `TestACommentaryIsAudioAloneThatIsNamedForItsLanguage` in `internal/control/frontdoor`.

@@ -1,7 +1,7 @@
 # A fast sender shifts a stream's later times
 
 Ids: packager-18 of f187c207
-State: partly fixed
+State: fixed
 Found by: a model tester, on recordings and HLS
 
 ## How it showed
@@ -15,16 +15,18 @@ A position on the timeline was taken for the time of day. The timeline may never
 ## The fix
 
 The packager measures the lead against its clock, and stores it with each segment. Replays and exports go by that.
-Live playlists still give the timeline, since all packagers must give the same text. They would need the lead from the origin, and the released player takes their dates for the timeline when it changes between HLS and WebRTC. Letting a break use up the lead would not do: 56 s would be left in this case.
+All packagers must give the same text for one live playlist, so none can date it by its own clock. The index therefore puts the lead into the playlists' addresses, as `ahead=`. It does not with `continuous=1`, which our player sends: that takes the dates for the timeline when it changes between HLS and WebRTC.
+Letting a break use up the lead would not do: 56 s would be left in this case. The timestamps in the media keep the lead.
 
 ## The cost
 
-A recording's times follow the packager's clock where the two differ by over 2 s.
+A recording's times follow the packager's clock where the two differ by over 2 s. A live player keeps the correction with which it joined.
 
 ## The test
 
-`TestAClipIsChosenByTheClockAfterASenderThatWasTooFast` in `internal/packager/recording`. `TestALivePlaylistGivesTheTimeOfDayWhenTheTimelineIsAhead` in `internal/packager/hls` is expected to fail.
+`TestAClipIsChosenByTheClockAfterASenderThatWasTooFast` in `internal/packager/recording`. `TestALivePlaylistGivesTheTimeOfDayWhenTheTimelineIsAhead` in `internal/packager/hls`, and `TestALiveIndexCorrectsTheDatesOfATimelineThatIsAhead` in `internal/packager`.
 
 ## Review
 
 A model reviewer who did not write the change read a proposed replacement for the find's script, which judges the recording's dates and the export instead of the times in the media. It is a fair test of what is fixed. It does not look at live playlists, so it cannot close the find.
+The script as it stands still fails, since it takes the media's timestamps for the time of day.

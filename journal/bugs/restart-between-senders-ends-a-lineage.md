@@ -1,7 +1,7 @@
 # A packager that restarts between two senders causes 404
 
 Ids: packager-19 of f187c207
-State: open
+State: fixed
 Found by: a model tester, on recordings and HLS
 
 ## How it showed
@@ -14,12 +14,13 @@ A packager takes up a lineage only while it has frames. At the next sender it is
 
 ## The fix
 
-None was tried. The restarted packager may have listed more of the old sender than the others, as a [lost one](playlist-ends-with-a-lost-packager.md) may.
+The restarted packager may have listed more of the old sender than the others. But if the origin has said that the old publication ended, none of that lies beyond the new one's start. A packager that has had this word now keeps the lineage, and lists nothing from before the new sender.
+Without it, as after the origin's death, the old sender may have gone on beyond a split. The lineage then ends, as for a [lost packager](playlist-ends-with-a-lost-packager.md).
 
 ## The cost
 
-None.
+The playlist waits for the new sender's first whole segment, which takes 2 to 4 s.
 
 ## The test
 
-`TestALineageOutlivesARestartBetweenTwoSenders` in `internal/packager/hls` is expected to fail.
+`TestALineageOutlivesARestartBetweenTwoSenders` in `internal/packager/hls`.

@@ -1,6 +1,6 @@
 # Retention changes a replay's entries where a track once paused
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester of recordings, HLS and the gateway (reel-3)
 
@@ -11,10 +11,10 @@ Found by: a model tester of recordings, HLS and the gateway (reel-3)
 **The fix.** Where a replay begins was worked out afresh from what was left of all renditions. A sweep now stores it in each playlist, after checking that the rest is listed just as before.
 That alone failed 5 of 60 random cases, in which all tracks paused at once. So the last seconds of a take leave the replay as soon as one rendition has nothing more to list there.
 
-**What is open.** A take can go on for over 10 s without any video. When its last picture expires, gaps or stills take the numbers of what has gone. One of 400 random cases still fails in that manner. Leaving such a take out would hide sound that is still retained.
+A take can also go on for long without any video. When its last picture expired, it looked like one that never had any, and stills took the numbers of its gaps. A sweep now notes that only the gaps are left. A take for which no picture is left at all lists no video.
 
 **What was tried.** Leaving a layer's late segment out of the calculation mended only pauses of a layer.
 
 **The cost.** A replay can begin up to 10 s later than the files on disk. `export` has them all.
 
-**Tests.** `TestRetentionChangesNoEntryWhicheverTracksPause`, `TestRetentionChangesNoEntryWhereTheAudioHasPaused` and `TestRetentionKeepsTheEntryAtWhichALayerReturnedOutOfStep`. `TestRetentionChangesNoEntryWhereATakeEndsLongAfterItsVideo` is expected to fail.
+**Tests.** `TestRetentionChangesNoEntryWhicheverTracksPause`, `TestRetentionChangesNoEntryWhereTheAudioHasPaused` and `TestRetentionKeepsTheEntryAtWhichALayerReturnedOutOfStep`. `TestRetentionChangesNoEntryWhereATakeEndsLongAfterItsVideo` and `TestRetentionChangesNoEntryWhereTheLastTakeHasNoVideo`.

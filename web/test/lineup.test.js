@@ -2,7 +2,6 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { Doors } from '../assets/common/doors.js';
 import { Lineup } from '../assets/player/lineup.js';
-import { expectFailure } from './known.js';
 
 for (const named of [[], ['game', 'cam1']]) {
   test(`a renewed token drops only the streams that it does not allow, of ${named.length} named`, async (t) => {
@@ -33,9 +32,15 @@ test('commentaries stay commentaries while their stream is away', async (t) => {
   assert.equal(lineup.shown.join(), 'game');
 });
 
-test('commentaries that start before their stream do not all play', async (t) => {
-  t.mock.method(globalThis, 'fetch', async () => Response.json({ streams: ['game.es', 'game.fr'] }));
+test('a commentary that has stood in for its stream gives way to it', async (t) => {
+  const commentaries = ['es', 'fr'].map((language) => ({ stream: `game.${language}`, language, of: 'game' }));
+  const without = { streams: ['game.es', 'game.fr'], commentaries: [{ ...commentaries[1], of: 'game.es' }] };
+  const replies = [without, { streams: ['game', 'game.es', 'game.fr'], commentaries }, without];
+  t.mock.method(globalThis, 'fetch', async () => Response.json(replies.shift()));
   const lineup = new Lineup(new Doors('http://home'), 'cup');
-  await lineup.look(0);
-  expectFailure(2, () => assert.equal(lineup.shown.length, 1));
+  for (const shown of ['game.es', 'game', 'game']) {
+    await lineup.look(0);
+    assert.equal(lineup.shown.join(), shown);
+    assert.ok(lineup.commentaries.every(({ of }) => of === shown));
+  }
 });

@@ -35,19 +35,33 @@ var (
 )
 
 // Commentaries picks the commentaries from a broadcast's streams. A broadcast of nothing else has none, so that it can be played.
+// While a stream is not live, the first of its languages takes its place, so that they are not all heard at once.
 func Commentaries(broadcast string, streams []string, audioOnly []media.StreamID) (found []Commentary) {
+	standIns := map[string]string{}
 	for _, stream := range streams {
 		if !slices.Contains(audioOnly, media.StreamID{Broadcast: broadcast, Stream: stream}) {
 			continue
 		}
-		if parts := trackName.FindStringSubmatch(stream); parts != nil && slices.Contains(streams, parts[1]) {
-			found = append(found, Commentary{Stream: stream, Language: parts[2], Of: parts[1]})
-		} else if _, err := language.Parse(stream); err == nil && languageName.MatchString(stream) {
+		switch parts := trackName.FindStringSubmatch(stream); {
+		case isLanguage(stream):
 			found = append(found, Commentary{Stream: stream, Language: stream})
+		case parts == nil:
+		case slices.Contains(streams, parts[1]):
+			found = append(found, Commentary{Stream: stream, Language: parts[2], Of: parts[1]})
+		case !isLanguage(parts[2]):
+		case standIns[parts[1]] == "":
+			standIns[parts[1]] = stream
+		default:
+			found = append(found, Commentary{Stream: stream, Language: parts[2], Of: standIns[parts[1]]})
 		}
 	}
 	if len(found) == len(streams) {
 		return nil
 	}
 	return found
+}
+
+func isLanguage(name string) bool {
+	_, err := language.Parse(name)
+	return err == nil && languageName.MatchString(name)
 }

@@ -14,6 +14,8 @@ func TestACommentaryIsAudioAloneThatIsNamedForItsLanguage(t *testing.T) {
 		{"game", "en zh-Hant", "[{en en } {zh-Hant zh-Hant }]"},
 		{"game game.de fr", "mic fx crowd other.es game.stadium", "[]"},
 		{"", "en es", "[]"},
+		{"", "game.es game.fr game.pt-BR talk.de", "[{game.fr fr game.es} {game.pt-BR pt-BR game.es}]"},
+		{"", "mic.1 mic.2 room.mic room.mix", "[]"},
 	} {
 		var audioOnly []media.StreamID
 		for stream := range strings.FieldsSeq(c.audio) {

@@ -51,13 +51,15 @@ type History struct {
 type lineages struct {
 	History
 	peers map[string]History // the latest from each packager that has the same publication
+	// afterEnd says that the publication before had ended at its origin. No packager then has any of it beyond the start of this one.
+	afterEnd bool
 }
 
 func (l *lineages) snapshot() History { return History{l.Change, maps.Clone(l.Lineages)} }
 
 // begin notes the first segment of a publication. The lineages end unless its number and position are above all earlier ones.
-func (l *lineages) begin(change Change, rises bool) {
-	l.Change, l.peers = change, map[string]History{}
+func (l *lineages) begin(change Change, rises, afterEnd bool) {
+	l.Change, l.peers, l.afterEnd = change, map[string]History{}, afterEnd
 	if !rises {
 		l.Lineages = map[string]Lineage{}
 	}
@@ -117,8 +119,10 @@ func (l *lineages) hear(self, peer string, theirs History) (settled bool) {
 // settle confirms or ends a pending lineage if the holders' histories allow, and reports whether it has.
 func (l *lineages) settle(self, id string) bool {
 	lineage := l.Lineages[id]
-	for _, theirs := range l.peers { // a holder may have let in packagers that this one has never heard from
-		lineage.Holders = others(self, lineage.Holders, theirs.Lineages[id].Holders)
+	for peer, theirs := range l.peers { // a holder may have let in packagers that this one has never heard from
+		if held, holds := theirs.Lineages[id]; holds {
+			lineage.Holders = others(self, lineage.Holders, held.Holders, []string{peer})
+		}
 	}
 	lineage.Pending = false
 	for _, holder := range lineage.Holders {
@@ -126,10 +130,10 @@ func (l *lineages) settle(self, id string) bool {
 		switch _, holds := theirs.Lineages[id]; {
 		case !heard:
 			lineage.Pending = true
-		case !holds: // it was restarted, or came by way of another publication, so nobody knows what its players have seen
+		case !holds && !l.afterEnd: // it was restarted, or came by way of another publication, so nobody knows what its players have seen
 			delete(l.Lineages, id)
 			return true
-		case theirs.Change.overrules(l.Change):
+		case !holds || theirs.Change.overrules(l.Change):
 			lineage.From = max(lineage.From, theirs.Change.First, l.Change.First)
 		}
 	}

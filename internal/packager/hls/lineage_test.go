@@ -133,16 +133,20 @@ func TestAPlaylistOutlivesAChangeOfSenderWhileAPackagerIsDead(t *testing.T) {
 	w.expect(before, Reached)
 }
 
+// A packager that has missed the first sender's end cannot know how much more of it the other one has served.
 func TestALineageOutlivesARestartBetweenTwoSenders(t *testing.T) {
-	if testkit.ExpectFailure(t, `packager 0 answers 3`) {
-		return
+	for missed, want := range map[bool]Progress{false: Reached, true: Foreign} {
+		w := newWorld(t, takeover(6, 12), takeover(6, 12))
+		w.runTo(8)
+		before := w.packagers[0].Lineage(0)
+		if missed {
+			w.packagers[0].NoteMissed()
+		}
+		w.packagers[0].End(w.now())
+		w.packagers[1] = newPackager(w.packagers[1].name)
+		w.runTo(18)
+		w.expect(before, want, want)
 	}
-	w := newWorld(t, takeover(6, 12), takeover(6, 12))
-	w.runTo(8)
-	before := w.packagers[0].Lineage(0)
-	w.packagers[1] = newPackager(w.packagers[1].name)
-	w.runTo(18)
-	w.expect(before, Reached)
 }
 
 func TestALineageOutlivesTheRestartOfEveryPackagerInTurn(t *testing.T) {

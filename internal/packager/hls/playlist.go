@@ -56,6 +56,13 @@ func (p *Playlist) DropDiscontinuities() {
 	}
 }
 
+// SetBack moves the playlist's dates back.
+func (p *Playlist) SetBack(by media.Position) {
+	for i := range p.Entries {
+		p.Entries[i].Start -= by
+	}
+}
+
 // Slide says that a playlist which is not live loses entries at its start. It adds to the entries and discontinuities that have gone.
 func (p *Playlist) Slide(entries, discontinuities int64) {
 	p.slides, p.number, p.ordinal = true, p.number+entries, p.ordinal+discontinuities

@@ -46,6 +46,7 @@ type Stream struct {
 	unreadable   error                // of the publication's latest picture that could not be read
 	ahead        time.Duration        // as in Segment
 	endedAt      mono.Time            // zero while it has a sender
+	missed       bool                 // NoteMissed has been called since the latest frame
 	heardAt      map[string]mono.Time // the other packagers that have lately spoken of it
 }
 
@@ -66,7 +67,7 @@ func NewStream(closed func(*Segment)) *Stream {
 
 // Add takes the next frame, as the tree delivers it to an edge.
 func (s *Stream) Add(frame *media.Frame) {
-	if s.endedAt = 0; frame.Publication.Name != s.publication.Name {
+	if s.endedAt, s.missed = 0, false; frame.Publication.Name != s.publication.Name {
 		s.begin(frame)
 	}
 	s.lag = frame.Publication.Lag
@@ -125,6 +126,9 @@ func (s *Stream) NoteTime(position media.Position, at time.Time) {
 	}
 }
 
+// SecondsAhead returns how far the timeline is ahead of the time of day. It is zero while the two are close.
+func (s *Stream) SecondsAhead() int { return int(s.ahead.Round(time.Second) / time.Second) }
+
 // addOpus fills holes with silence. In a player that plays audio samples back to back, the audio would otherwise run ahead of the video.
 func (s *Stream) addOpus(frame *media.Frame) {
 	t := &s.tracks[Opus]
@@ -136,10 +140,17 @@ func (s *Stream) addOpus(frame *media.Frame) {
 	t.add(s.publication, s.source, cmaf.Opus(frame.Position, frame.Payloads[0]), frame.AfterLoss)
 }
 
+// NoteMissed says that the publication may have frames beyond the latest, even if the stream now ends.
+func (s *Stream) NoteMissed() { s.missed = true }
+
 // End notes that the sender has left. Another may still follow.
 func (s *Stream) End(now mono.Time) {
 	s.finishTracks()
-	s.endedAt = now
+	if s.endedAt = now; !s.missed {
+		for r := range s.tracks {
+			s.tracks[r].ended = s.publication.Name
+		}
+	}
 }
 
 func (s *Stream) finishTracks() {

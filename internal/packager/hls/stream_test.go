@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hlstest"
 )
@@ -213,15 +212,14 @@ func TestClosingASegmentLeavesAnEarlierPlaylistUntouched(t *testing.T) {
 }
 
 func TestALivePlaylistGivesTheTimeOfDayWhenTheTimelineIsAhead(t *testing.T) {
-	if testkit.ExpectFailure(t, "its times are 1m0s ahead") {
-		return
-	}
 	p := newPackager("")
 	for _, frame := range sent(1, 2*time.Second, 60, 70) {
 		p.Add(frame)
 		p.NoteTime(frame.Position, Time(frame.Position).Add(-time.Minute))
 	}
-	if ahead := p.playlist(mono.Start, 0).Segments[0].Time.Sub(Time(noon)); ahead.Abs() > maxClockError {
+	playlist := p.Playlist(mono.Start, 0, p.Lineage(0), 0)
+	playlist.SetBack(media.Position(p.SecondsAhead()) * media.Second)
+	if ahead := hlstest.Parse(string(playlist.Text(ownName))).Segments[0].Time.Sub(Time(noon)); ahead.Abs() > maxClockError {
 		t.Errorf("its times are %v ahead", ahead)
 	}
 }

@@ -21,6 +21,7 @@ type track struct {
 	mayCut    func(media.Position) bool // as in cutter
 
 	publication media.PublicationName // of its latest run
+	ended       media.PublicationName // the latest that is known to have ended at its origin
 
 	window window
 	cutter *cutter        // nil between two runs
@@ -86,7 +87,8 @@ func (t *track) begin(publication media.Publication, source string, first cmaf.S
 // open lists a segment that has just begun. The sample before its run lay at the given position.
 func (t *track) open(segment *Segment, previous media.Position) {
 	if segment.Publication != t.lineages.Change.Publication {
-		t.lineages.begin(Change{segment.Publication, previous, segment.number}, t.number != 0 && segment.number > t.number && segment.Start > previous)
+		rises := t.number != 0 && segment.number > t.number && segment.Start > previous
+		t.lineages.begin(Change{segment.Publication, previous, segment.number}, rises, t.ended == t.lineages.Change.Publication)
 		t.changedAt = 0
 	}
 	t.number = segment.number

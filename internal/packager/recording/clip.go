@@ -54,7 +54,7 @@ func (t *take) between(from, to time.Time) (kept take) {
 	kept.trimmed = t.trimmed && start == 0
 	for r := range hls.Renditions {
 		if t.listedFrom[r] >= start {
-			kept.listedFrom[r] = t.listedFrom[r]
+			kept.listedFrom[r], kept.onlyGaps[r] = t.listedFrom[r], t.onlyGaps[r]
 		}
 		kept.set(r, cutAt(beginAt(t.segments[r], r, start), end))
 	}

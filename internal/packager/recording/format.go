@@ -124,7 +124,7 @@ func (p storedPlaylist) extendedBy(text []byte) (storedPlaylist, error) {
 			p.size, p.lines = offset, number
 		} else if fields, ok := strings.CutPrefix(line, expiredTag); ok {
 			e := &p.expired
-			if found, _ := fmt.Sscanf(fields, expiredFields+resumeFields, &e.segments, &e.breaks, &e.entries, &e.takes, &e.take, &e.from); found < strings.Count(expiredFields, "%") {
+			if found, _ := fmt.Sscanf(fields, expiredFields+resumeFields, &e.segments, &e.breaks, &e.entries, &e.takes, &e.take, &e.from, &e.gaps); found < strings.Count(expiredFields, "%") {
 				return p, fmt.Errorf("line %d is damaged", number)
 			}
 		} else if fields, ok := strings.CutPrefix(line, segmentTag); ok {

@@ -22,8 +22,11 @@ func (r *Recording) keepNumbers(kept *Recording) {
 			continue
 		}
 		if !kept.Empty() {
-			r.resume(kept, rendition, files)
-			p.expired.take, p.expired.from = kept.takes[0].number, kept.takes[0].listedFrom[rendition]
+			if !r.resume(kept, rendition, files) {
+				r.resumeGaps(kept, rendition)
+			}
+			first := &kept.takes[0]
+			p.expired.take, p.expired.from, p.expired.gaps = first.number, first.listedFrom[rendition], first.onlyGaps[rendition]
 		}
 		p.expired.entries, p.expired.takes = r.NumberingOf(kept, rendition)
 	}
@@ -45,6 +48,7 @@ func (r *Recording) beginsWithRemnant(kept *Recording, files map[string]bool) bo
 // resume finds from where a rendition of kept's first take lists just what it did before, and reports whether there is such a place.
 func (r *Recording) resume(kept *Recording, rendition hls.Rendition, files map[string]bool) bool {
 	t := &kept.takes[0]
+	t.onlyGaps[rendition] = false
 	listed, start := r.listing(len(r.takes)-len(kept.takes), rendition, true), t.listedStart()
 	for i, s := range slices.Backward(listed) {
 		isFiller := s.made == silenceKind || s.made == stillKind
@@ -60,6 +64,21 @@ func (r *Recording) resume(kept *Recording, rendition hls.Rendition, files map[s
 	}
 	t.listedFrom[rendition] = 0
 	return false
+}
+
+// resumeGaps has a layer whose pictures in kept's first take have all gone keep the gaps that followed them, as far as the take still has sound there.
+func (r *Recording) resumeGaps(kept *Recording, layer hls.Rendition) {
+	before, t := len(r.takes)-len(kept.takes), &kept.takes[0]
+	if r.takes[before].needsStills(layer) {
+		return
+	}
+	for _, entry := range slices.Backward(r.takes[before].entries(layer, r.listing(before, layer, true), false)) {
+		start := entry.Start + r.takes[before].ahead
+		if entry.Name != "" || t.onlyGaps[layer] && start+entry.Length <= t.listedStart() {
+			return
+		}
+		t.listedFrom[layer], t.onlyGaps[layer] = start, true
+	}
 }
 
 // NumberingOf returns the media and discontinuity sequence numbers at which a later part of the recording begins. No deletion changes them.

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"slices"
 
 	"spillway.example/spillway/internal/media"
@@ -23,16 +24,19 @@ const (
 // the audio, another layer stands in for one that has stopped, and a take's first picture is shown from its start.
 func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 	p := hls.Playlist{Ended: ended}
+	if rendition.IsVideo() && !r.hasKeyframe() {
+		return p
+	}
 	for i, t := range r.takes {
 		growing := !ended && i == len(r.takes)-1
 		if growing && t.end-t.start < storedWithin {
 			break // a segment with an earlier start may still come
 		}
 		segments := r.listing(i, rendition, ended)
-		if len(segments) == 0 && rendition.IsVideo() && t.picturesEnd() == 0 && !ended {
+		if len(segments) == 0 && t.needsStills(rendition) && !ended {
 			break // a later take may bring the picture that fills this one
 		}
-		if entries := t.entries(segments, growing); len(entries) > 0 {
+		if entries := t.entries(rendition, segments, growing); len(entries) > 0 {
 			entries[0].Discontinuity = i > 0
 			p.Entries = append(p.Entries, entries...)
 		}
@@ -45,15 +49,15 @@ func (r *Recording) listing(take int, rendition hls.Rendition, ended bool) []sto
 	switch t, growing := &r.takes[take], !ended && take == len(r.takes)-1; {
 	case !rendition.IsVideo():
 		return t.sound(rendition, growing)
-	case t.picturesEnd() > 0:
+	case !t.needsStills(rendition):
 		return t.pictures(rendition, growing)
 	}
 	return r.stillsFor(take, rendition, ended)
 }
 
 // entries lists some of the take's segments, with gaps for what they leave out.
-func (t *take) entries(segments []stored, growing bool) (entries []hls.Entry) {
-	entries, reached := make([]hls.Entry, 0, len(segments)), t.start
+func (t *take) entries(r hls.Rendition, segments []stored, growing bool) (entries []hls.Entry) {
+	entries, reached := make([]hls.Entry, 0, len(segments)), cmp.Or(t.listedFrom[r], t.start)
 	for i, s := range segments {
 		if i > 0 && s.start-reached >= minSilence {
 			entries = append(entries, hls.Gaps(reached, s.start)...)

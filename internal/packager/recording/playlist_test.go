@@ -219,10 +219,14 @@ func TestAnotherLayerStandsInForAShortPause(t *testing.T) {
 }
 
 func TestRetentionChangesNoEntryWhereATakeEndsLongAfterItsVideo(t *testing.T) {
-	if testkit.ExpectFailure(t, `in video\d after \S+, (still-\S+)? has taken the number of`) {
-		return
-	}
 	expireBySeconds(t, trackOf(1, 0, 0, 10), trackOf(1, 1, 0, 10), trackOf(1, media.Audio, 0, 30), trackOf(2, 0, 31, 60), trackOf(2, media.Audio, 31, 60))
+}
+
+func TestRetentionChangesNoEntryWhereTheLastTakeHasNoVideo(t *testing.T) {
+	expireBySeconds(t, trackOf(1, 0, 0, 10), trackOf(1, 1, 0, 10), trackOf(1, media.Audio, 0, 60))
+	for _, end := range []float64{10, 30} {
+		expireBySeconds(t, trackOf(1, 0, 0, 10), trackOf(1, 1, 0, 10), trackOf(1, media.Audio, 0, end), trackOf(2, media.Audio, 31, 60))
+	}
 }
 
 func TestAnotherLayerStandsInForAShortPauseInALongGroup(t *testing.T) {

@@ -33,6 +33,7 @@ type take struct {
 	endedAt    time.Time
 	trimmed    bool                           // retention may have taken its start
 	listedFrom [hls.Renditions]media.Position // as in expired
+	onlyGaps   [hls.Renditions]bool           // likewise
 	segments   [hls.Renditions][]stored
 }
 
@@ -72,7 +73,7 @@ func newRecording(folder string, playlists [hls.Renditions]storedPlaylist, absen
 		takes[0].trimmed = trimmed
 		for r, playlist := range playlists {
 			if playlist.expired.take == takes[0].number {
-				takes[0].listedFrom[r] = playlist.expired.from
+				takes[0].listedFrom[r], takes[0].onlyGaps[r] = playlist.expired.from, playlist.expired.gaps
 			}
 		}
 	}

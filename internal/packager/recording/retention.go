@@ -19,7 +19,7 @@ import (
 const (
 	expiredTag    = "#SPILLWAY-EXPIRED:"
 	expiredFields = "segments=%d,breaks=%d,entries=%d,takes=%d"
-	resumeFields  = ",take=%d,from=%d" // they follow the others, except in recordings of release 0.7.0
+	resumeFields  = ",take=%d,from=%d,gaps=%t" // they follow the others, except in recordings of release 0.7.0
 
 	// Old segments are looked for sweepsPerLife times in their life, within these limits.
 	sweepsPerLife                               = 20
@@ -38,12 +38,13 @@ type expired struct {
 	// That one begins in this take and at this position, whatever is left of the other renditions. The position is zero if it has nothing there.
 	take int
 	from media.Position
+	gaps bool // all that is left of the rendition in that take is the gaps after its last picture
 }
 
 func (e expired) header() []byte {
 	var playlist hls.Playlist
 	playlist.Slide(e.segments, e.breaks)
-	return fmt.Appendf(playlist.Text(ownName), expiredTag+expiredFields+resumeFields+"\n%s%d\n", e.segments, e.breaks, e.entries, e.takes, e.take, e.from, versionTag, Version)
+	return fmt.Appendf(playlist.Text(ownName), expiredTag+expiredFields+resumeFields+"\n%s%d\n", e.segments, e.breaks, e.entries, e.takes, e.take, e.from, e.gaps, versionTag, Version)
 }
 
 // Retain deletes the segments that were written over a time ago, until the context ends.

@@ -87,10 +87,29 @@ func shownFrom(start media.Position, s stored, little media.Position) []stored {
 	return []stored{s}
 }
 
+// needsStills reports whether the rendition is a layer, and the take has never had video.
+func (t *take) needsStills(r hls.Rendition) bool {
+	return r.IsVideo() && t.picturesEnd() == 0 && !t.onlyGaps[r]
+}
+
+func (s stored) canBeStill() bool { return s.independent && !s.late }
+
+// hasKeyframe reports whether the recording has any picture that a replay can show.
+func (r *Recording) hasKeyframe() bool {
+	for i := range r.takes {
+		for _, segments := range r.takes[i].segments[:media.MaxLayers] {
+			if slices.ContainsFunc(segments, stored.canBeStill) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // stillsFor fills a take that has no video with the next picture of the recording. If none will come, it takes the last keyframe.
 func (r *Recording) stillsFor(take int, layer hls.Rendition, ended bool) []stored {
 	keyframes := func(i int) []stored {
-		return slices.DeleteFunc(slices.Concat(r.takes[i].segments[:media.MaxLayers]...), func(s stored) bool { return !s.independent || s.late })
+		return slices.DeleteFunc(slices.Concat(r.takes[i].segments[:media.MaxLayers]...), func(s stored) bool { return !s.canBeStill() })
 	}
 	byEnd := func(a, b stored) int { return cmp.Compare(a.end, b.end) }
 	stills := func(s stored) []stored {
