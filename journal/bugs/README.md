@@ -99,6 +99,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
 - [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
+- [The changelog's upgrade step closed the doors of the release before](upgrade-step-closes-old-doors.md)
+- [Origins forgot an ended stream after an hour, and sent wrong webhooks](webhooks-forget-after-an-hour.md)
 
 ## Fixed
 

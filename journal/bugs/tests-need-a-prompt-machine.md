@@ -56,3 +56,6 @@ With a cold cache the standard library is built once more, which takes a core ab
 Tests in virtual time run one goroutine at a time, so `-race` and `-cover` see nothing of them.
 
 What is left has no expected failure, since it shows only in real time.
+
+`TestANodeDoesNotStartOnStateThatItCannotTrust` once failed on busy cores, because a write came while its directory was being removed. `Close` waits at most a second for the roll, and not at all for the revocations.
+It did not fail again in 300 runs under load, so we do not know which write it was. The test now repeats the removal. What it asserts is the same.

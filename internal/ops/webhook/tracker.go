@@ -13,8 +13,9 @@ const (
 	endGrace = 10 * time.Second
 	// stopGrace is enough if its sender said goodbye, and no other is connected.
 	stopGrace = time.Second
-	// endedMemory is how long an end is remembered once it has been delivered, for an origin that comes back with old state.
+	// An ended stream's history is kept whole for endedMemory. After that, the latest maxOldEnds streams keep their last event.
 	endedMemory = time.Hour
+	maxOldEnds  = 512
 	// markInterval is how often it is stored that streams are still on air. After a restart, an end may be dated so much too early.
 	markInterval = 2 * time.Second
 )
@@ -118,6 +119,7 @@ func (t *tracker) observe(now time.Time, round survey) {
 		}
 	}
 	mark := now.Sub(t.markedAt) >= markInterval
+	var longEnded []*stream
 	for id, s := range t.streams {
 		switch seen := sightings[id]; {
 		case seen.onAir.Origin != "":
@@ -126,12 +128,24 @@ func (t *tracker) observe(now time.Time, round survey) {
 			}
 		case s.Latest.live():
 			t.noteMissing(now, s, seen, round)
-		case len(s.Pending) == 0 && now.Sub(time.UnixMilli(s.Latest.At)) > endedMemory:
-			delete(t.streams, id)
+		case len(s.Pending) == 0 && !seen.silent && !seen.waiting && now.Sub(time.UnixMilli(s.Latest.At)) > endedMemory:
+			longEnded = append(longEnded, s)
 		}
 	}
-	if mark {
+	if t.forget(longEnded); mark {
 		t.markedAt = now
+	}
+}
+
+// forget bounds what is kept of streams that ended long ago and have no sender.
+// Their last event shows an origin that comes back with old state that there is nothing left to end.
+func (t *tracker) forget(longEnded []*stream) {
+	slices.SortFunc(longEnded, func(a, b *stream) int { return byTime(b.Latest, a.Latest) })
+	for place, s := range longEnded {
+		s.Past, s.Settled = s.Past[max(0, len(s.Past)-1):], s.Settled[max(0, len(s.Settled)-1):]
+		if place >= maxOldEnds {
+			delete(t.streams, s.Latest.Airing.Stream)
+		}
 	}
 }
 
