@@ -4,7 +4,7 @@ import "time"
 
 func init() {
 	schedules["origins-drain-in-turn"] = schedule{originsDrainInTurn, 6}
-	addKnownIssue("drain-at-a-change-of-origin", edgeDrainsAtAChangeOfOrigin, `had no video`)
+	schedules["drain-at-a-change-of-origin"] = schedule{edgeDrainsAtAChangeOfOrigin, 10}
 }
 
 // edgeDrainsAtAChangeOfOrigin has viewers move by a second session while a standby has only its sound on air. They must not miss its first keyframe.

@@ -6,11 +6,16 @@ import (
 	"github.com/pion/rtcp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
 )
 
 // soundAloneAfter is how long a stream must bring no packet of a picture, in any session, before its sound says where it resumes.
 // A picture that merely trails its sound would otherwise miss a keyframe that it can use.
 const soundAloneAfter = 500 * time.Millisecond
+
+// soundLead is how much of that sound an offer leaves out of its after=, if it names its last frames. A picture may have begun
+// while the viewer was moving, and the next edge would otherwise pass over its keyframe. The names keep the sound from repeating.
+const soundLead = media.Second
 
 // soundClock ties a line of sound to its stream's 90 kHz clock, in which after= is given.
 type soundClock struct {
@@ -32,5 +37,9 @@ func (t *receiveTrack) heardAlone(now mono.Time, timestamp uint32) cursor {
 	if v := t.session.viewer; !t.clock.known || brings(v.current) || brings(v.successor) {
 		return cursor{}
 	}
-	return cursor{t.clock.picture + uint32(int64(int32(timestamp-t.clock.sound))*pictureTicks/soundTicks), true}
+	reached := t.clock.picture + uint32(int64(int32(timestamp-t.clock.sound))*pictureTicks/soundTicks)
+	if t.session.viewer.played[t.line].name != 0 {
+		reached -= uint32(soundLead)
+	}
+	return cursor{reached, true}
 }
