@@ -41,7 +41,7 @@ A backup used to get a hold only once, which kept a late message from reviving i
 Only takeovers from a failed edge jump the indexes. An SSRC on which nothing arrives in between can bear three jumps, so that is the limit. Both viewers whose late moves we traced in the audit had reached it, within 90 s.
 So after a third takeover, the edge sends each stream's last packet four more times as a repair, 200 ms apart, and then counts the jumps from zero. A line that is muted or has no sender keeps the limit.
 Without those repairs, 4 of 10 seeds of `migrate-crashes-in-turn` could no longer repair a loss.
-Smaller jumps for idle SSRCs would cover those too, but need a lease for each SSRC on the send path, and were not built.
+Smaller jumps for idle SSRCs would cover those too, but need a lease for each SSRC on the send path, and were not built. Such tracks are now [put to rest](bugs/idle-track-bears-three-takeovers.md), and both steps follow the second takeover.
 
 ## The tests on a starved machine
 

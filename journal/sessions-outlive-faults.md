@@ -31,7 +31,6 @@ It also finds that a transfer cannot be taken back, and that its late copy must 
 | [Firefox selects no lower edge](bugs/interim-edge-gets-no-feedback.md) | No way is known without more open ports |
 | [Half of a fleet dies](bugs/tied-panel-elects-no-backup.md), or [one of two zones](bugs/a-lost-zone-is-not-covered.md), or [a backup with most arbiters](bugs/backup-and-arbiter-fail-together.md) | The rest cannot tell that from a cut |
 | [An edge dies in a handshake](bugs/edge-dies-in-a-handshake.md) of a passive client, or beside a backup that is cut off | Not tried |
-| [An idle track bears three takeovers](bugs/idle-track-bears-three-takeovers.md) | Not tried |
 | [A young session is not counted](bugs/young-session-is-not-counted.md) at a death | Not tried |
 
 ## Real clients

@@ -25,10 +25,14 @@ type sound struct {
 	served mono.Time      // when a packet last left
 	raised mono.Time      // when it last got more copies
 	resent *repair.Resent // nil until the viewer first asks for a packet again
+	rests  bool           // see jumps.go
 }
 
 // gather takes the audio that is due. Muted audio is passed over, so that it is live when it is wanted again.
 func (s *sound) gather(now mono.Time, batch *egress.Batch, muted bool) {
+	if s.rests && !muted {
+		return
+	}
 	for f, stamp := s.frames.Next(); f != nil; f, stamp = s.frames.Next() {
 		if !muted {
 			s.served = now

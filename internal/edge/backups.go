@@ -84,34 +84,6 @@ func (v *viewer) boundStreams(now mono.Time) {
 	}
 }
 
-// exerciseSSRCs lets a session that has been taken over lease.MaxJumps times be covered again. Those jumps add up on an SSRC
-// that carries nothing, as RTX does on a clean path. So each stream's last packet is sent once more, a few times over.
-func (v *viewer) exerciseSSRCs(now mono.Time) {
-	const rounds = 4 // they outlast a burst of loss
-	m := &v.migration
-	if !m.cover.Worn() || m.unreached {
-		return
-	}
-	if m.exercises == rounds {
-		m.cover.ForgetJumps()
-		return
-	}
-	for i := range v.streams {
-		s := &v.streams[i]
-		tail, _ := s.video.Tail()
-		if s.sound != nil && now.Sub(s.sound.served) >= soundPause || !s.listening && (s.served == 0 || v.repairable(now, s, tail) == nil) {
-			return
-		}
-	}
-	for i := range v.streams {
-		if s := &v.streams[i]; !s.listening {
-			tail, _ := s.video.Tail()
-			s.asked.Add(tail)
-		}
-	}
-	m.exercises++
-}
-
 // serveInterim looks after a session that this edge has only while another restarts, and gives it back as soon as it can.
 // Our own clients need not wait for that edge. Once they have a picture, they are asked to overlap this session with a new one,
 // if there is room for that. So are those whose session could not be taken over again.

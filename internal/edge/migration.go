@@ -52,7 +52,7 @@ type migration struct {
 	continuing     bool          // it was handed to this edge, and some stream has yet to find its last frame
 	awaitsKeys     bool          // it has come from another edge, and some stream has yet to begin
 	holdsHandshake bool          // see finishHandshake
-	exercises      uint8         // how often every SSRC has been given a packet since the session became worn
+	exercises      uint8         // how often every SSRC has been given a packet by relieveSSRCs
 	goesOn         bool          // the session has ended at this edge, but a backup may have it
 }
 
@@ -114,12 +114,12 @@ func (v *viewer) State(withSecrets bool) backup.State {
 	}
 	for i := range v.streams {
 		s := &v.streams[i]
-		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers(), Carried: max(s.rank, 0) + 1}
+		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers(), Carried: max(s.rank, 0) + 1, VideoRests: s.videoRests}
 		if v.sendsBlind() {
 			stream.Carried = s.carried
 		}
 		if s.sound != nil {
-			stream.Place, stream.Audio = s.frames.Place(&s.sound.frames), s.sound.track.Numbers()
+			stream.Place, stream.Audio, stream.AudioRests = s.frames.Place(&s.sound.frames), s.sound.track.Numbers(), s.sound.rests
 		} else {
 			stream.Place = s.frames.Place(nil)
 		}
@@ -147,6 +147,9 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	}
 	if v.migration.awaitsKeys {
 		v.parkStreams(now)
+	}
+	if v.migration.inherited {
+		v.wakeTracks(now)
 	}
 	v.tellPublications()
 	switch right := cover.Step(now, conn, v); {
@@ -176,7 +179,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		v.serveInterim(now, conn)
 		cover.NoteSeated(v.seating.seated.Load())
 		v.guardKeyframes()
-		v.exerciseSSRCs(now)
+		v.relieveSSRCs(now)
 	}
 	v.boundStreams(now)
 	return true

@@ -159,6 +159,14 @@ func jump(m backup.Migration) repair.Seq {
 	return lease.Jump
 }
 
+// trackJump is jump for one track. The last edge used no index of a track that rests.
+func trackJump(m backup.Migration, rests bool) repair.Seq {
+	if rests {
+		return 0
+	}
+	return jump(m)
+}
+
 // viewer returns one that goes on above every index, and after every frame, that the last owner can have sent.
 func (s standby) viewer(m backup.Migration) *viewer {
 	e := s.edge
@@ -183,9 +191,11 @@ func (s standby) viewer(m backup.Migration) *viewer {
 		stream.wanted, stream.muted, stream.jumped, stream.inherited = was.Layer, was.Muted, !m.HandedOver, was.Timestamps
 		stream.jumpUnreported, stream.carried = stream.jumped, was.Carried
 		stream.frames = cache.MigratedCursor(m.StoppedAt, &e.Store, stream.id, was.Place, m.HandedOver)
-		stream.video.Continue(was.Video, jump(m))
+		stream.videoRests = was.VideoRests
+		stream.video.Continue(was.Video, trackJump(m, was.VideoRests))
 		if stream.sound != nil {
-			stream.sound.track.Continue(was.Audio, jump(m))
+			stream.sound.rests = was.AudioRests
+			stream.sound.track.Continue(was.Audio, trackJump(m, was.AudioRests))
 		}
 	}
 	v.seating.played.Store(true)

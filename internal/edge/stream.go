@@ -33,6 +33,7 @@ type stream struct {
 	sound       *sound         // nil if the offer has no audio line for it
 	listening   bool           // the offer has no video line for it
 	muted       bool           // the viewer has asked not to be sent its audio for now
+	videoRests  bool           // see jumps.go
 
 	backedUp       media.PublicationName // the latest of which the viewer's backup has been told
 	carried        int                   // as backup.Stream has it from the last edge

@@ -35,8 +35,7 @@ func init() {
 	schedules["owner-fails-between-panels"] = schedule{ownerFollowsATieBreaker(time.Second, 1200*time.Millisecond), 0}
 	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
 	schedules["migrate-most-nodes-fail"] = schedule{migrateMostNodesFail, 0}
-	schedules["a-fourth-crash-with-an-idle-line"] = schedule{aFourthCrashWithAnIdleLine, 0}
-	knownIssues["an-idle-line-bears-three-takeovers"] = knownIssue{"a-fourth-crash-with-an-idle-line", `no picture after`, 1, 1}
+	schedules["a-fourth-crash-with-an-idle-line"] = schedule{aFourthCrashWithAnIdleLine, 3}
 	knownIssues["an-edge-fails-between-panels"] = knownIssue{"owner-fails-between-panels", `had no video`, 1, 300}
 	knownIssues["a-backup-fails-in-its-takeover"] = knownIssue{"backup-fails-in-its-takeover", `had no video`, 1, 3}
 	knownIssues["a-backup-fails-with-most-of-its-arbiters"] = knownIssue{"migrate-most-nodes-fail", `had no video`, 1, 3}

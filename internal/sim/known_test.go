@@ -54,7 +54,6 @@ const (
 // sideEffects are the other failures that a schedule's known issues bring with them. It may have no further ones.
 var sideEffects = map[string]string{
 	"a-deep-queue-keeps-collapsing":       longGap + `|told "measuring"`,
-	"a-fourth-crash-with-an-idle-line":    longGap,
 	"a-passive-client-connects-too-soon":  lateStart,
 	"a-sender-restarts-as-an-edge-dies":   longGap,
 	"a-stuttering-edge-holds-its-joiners": lateStart + `|neither video nor word`,

@@ -10,7 +10,6 @@ func init() {
 	schedules["join-in-a-late-feed"] = schedule{joinInALateFeed, 10}
 	schedules["edges-fail-in-pairs"] = schedule{edgesFailInPairs, 0}
 	knownIssues["a-session-leaves-a-healthy-edge"] = knownIssue{"edges-fail-in-pairs", `migrated from a healthy edge`, 1, 10}
-	knownIssues["a-fourth-failure-loses-a-stock-session"] = knownIssue{"edges-fail-in-pairs", `lost its video for good`, 1, 200}
 }
 
 // joinInALateFeed has stock clients join while the relays hold their edges' feeds back.

@@ -11,7 +11,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
-- [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [A migrated viewer misses a keyframe that a reconnecting one gets](migrant-misses-a-keyframe.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
@@ -32,7 +31,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
-- [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
@@ -273,6 +271,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge keeps a migrated viewer who is heard, but cannot hear it](heard-viewer-cannot-hear.md)
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [An edge that began to drain lost a session that was on its way to it](heir-begins-to-drain.md)
+- [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
+- [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [An edge that cannot measure a migrated viewer's link picks the wrong layer](heir-picks-the-wrong-layer.md)
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)

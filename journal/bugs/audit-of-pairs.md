@@ -18,6 +18,6 @@ The last two break no promise.
 
 The schedule `edges-fail-in-pairs` takes two of three edges away, twice. In about half of its seeds a session goes from a healthy edge to one that has just come back, which fits the guess about the third finding.
 One seed of 40 kept a viewer on the lowest layer for 9.8 s, which is near the second but within the audit's limit.
-The schedule also shows a worse case, in 2 seeds of 40. A stock session whose edge fails for the fourth time in 13 s is not taken over, although the third edge has been back for 7 s. That was not traced.
+The schedule also shows a worse case, in 2 seeds of 40. A stock session whose edge fails for the fourth time in 13 s is not taken over, although the third edge has been back for 7 s. [That is fixed](idle-track-bears-three-takeovers.md).
 
-**Tests.** `TestKnownIssues/a-sender-restarts-as-an-edge-dies`, `a-session-leaves-a-healthy-edge` and `a-fourth-failure-loses-a-stock-session` are expected to fail. Only the audit shows the second finding.
+**Tests.** `TestKnownIssues/a-sender-restarts-as-an-edge-dies` and `a-session-leaves-a-healthy-edge` are expected to fail. Only the audit shows the second finding.

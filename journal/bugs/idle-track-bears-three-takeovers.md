@@ -1,13 +1,21 @@
 # A session with an idle track does not survive a fourth takeover
 
-Ids: N34 of f187c207
+State: fixed
 
-State: open
+Found by: the design of [returning sessions](../returning-sessions.md), a model tester (history-19 of f187c207), and the test `edges-fail-in-pairs`
 
-Found by: the design of [returning sessions](../returning-sessions.md), and a model tester (history-19 of f187c207)
+**How it showed.** A muted stock viewer went dark at the fourth death of its edge. So did one that was not muted, if the fourth death came soon after the third.
 
-**Cause.** Each takeover from a failed edge skips packet indexes, and a receiver can follow only three such jumps without a packet in between. A track that is muted or has no sender carries no packets.
+**Cause.** Each takeover from a failed edge skips packet indexes, and a receiver can follow only three such jumps without a packet in between. So after a third takeover, a session had no backup until every SSRC had carried packets.
+A track that is muted or has no sender carries none. Any other session needed a keyframe and up to 2 s more, however long ago its first two takeovers were.
 
-**Option, not built.** Smaller jumps for idle tracks would need a lease for each SSRC on the send path.
+**Fix.** An edge puts an idle track to rest, and tells the backups. It uses no index of that track until they have confirmed that it is awake again, so a takeover need not make it jump. The send path still has one lease for the whole session.
+That, and the packets for the other SSRCs, now follow the second takeover, while the session is still covered.
 
-**Test.** `TestKnownIssues/an-idle-line-bears-three-takeovers`.
+**Cost.** When a track wakes, its session waits for one round trip to the backups. Each stream has four extra packets after every second takeover, where it was every third.
+A backup of 0.7.0 makes a resting track jump all the same. That repeats no index, but after two such takeovers the viewer may not be able to decrypt that track.
+
+**The limit that remains.** A session is uncovered for a moment if its second and third takeovers follow each other before its video has played for a second.
+
+**Tests.** `a-fourth-crash-with-an-idle-line`, `migrate-while-muted`, `migrate-without-a-sender` and `migrate-a-fourth-time-soon` in `internal/sim` each failed 20 of 20 seeds without the fix, and pass 60 with it.
+`edges-fail-in-pairs` lost no session in 120 seeds.

@@ -46,7 +46,7 @@ type Cover struct {
 	upkeepFrom uint64 // the count of sealed packets at which the next lease is due
 	interim    bool   // as of the last look at the lineup
 	unseated   bool   // its viewer is silent, and so is not counted
-	worn       bool   // it has been taken over lease.MaxJumps times
+	jumps      uint8  // the lineup's Failures, unless they have been forgotten
 
 	leases *leases // nil if the edge takes no part in migrations
 }
@@ -61,7 +61,7 @@ func (c *Cover) Init(s *Service) {
 // Inherit ties the Cover of a migrated session to its remaining backups.
 func (c *Cover) Inherit(m Migration) {
 	l := m.session.lineup.Load()
-	c.leases, c.interim, c.worn = &leases{service: m.service}, l.interim(), l.Failures >= lease.MaxJumps
+	c.leases, c.interim, c.jumps = &leases{service: m.service}, l.interim(), uint8(l.Failures)
 	c.leases.session.Store(m.session)
 }
 
@@ -173,11 +173,14 @@ func (c *Cover) RenewNow() {
 }
 
 // Worn reports whether the session has been taken over as often as its packet indexes allow.
-func (c *Cover) Worn() bool { return c.worn }
+func (c *Cover) Worn() bool { return c.jumps >= lease.MaxJumps }
 
-// ForgetJumps notes that the viewer has had packets on every SSRC since the last takeover, so that the indexes can jump again.
-func (c *Cover) ForgetJumps() {
-	c.worn = false
+// JumpsAddUp reports whether the session is worn, or would be after one more takeover.
+func (c *Cover) JumpsAddUp() bool { return c.jumps >= lease.MaxJumps-1 }
+
+// ForgetJumps notes that the viewer has had packets since the last takeover on every SSRC that does not rest, so that the indexes can jump again.
+func (c *Cover) ForgetJumps(now mono.Time) {
+	c.jumps, c.upkeepAt = 0, min(c.upkeepAt, now.Add(upkeepInterval))
 	c.changeLineup(func(l *Lineup) { l.Failures = 0 })
 }
 

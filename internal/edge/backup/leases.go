@@ -66,7 +66,9 @@ func (l *leases) upkeep(now mono.Time, conn Conn, session Session, seated bool) 
 			} else if l.keyed[r] == b && seated {
 				leased, l.covered = b, l.covered || b.pact.winnable.Load()
 			}
-			if b.told != lineup {
+			if b.told != nil && b.told.Failures != lineup.Failures {
+				l.staleAt = 0
+			} else if b.told != lineup {
 				l.staleAt = min(l.staleAt, now.Add(lineupDelay))
 			}
 		}

@@ -224,4 +224,7 @@ type Stream struct {
 	Video, Audio egress.Numbers
 	Timestamps   []uint32 `codec:",omitempty"` // of the last video frames, newest first, for the backup to repair; only in a hand-over
 	Carried      int      // how many layers, from the lowest, the viewer's link has been carrying. Release 0.7.0 leaves it zero
+
+	// The owner uses no index of a track that rests, until its backups have a later State.
+	VideoRests, AudioRests bool
 }

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"net/http"
+	"time"
+
+	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/sim/simnet"
+)
+
+func init() {
+	schedules["migrate-while-muted"] = schedule{migrateWhileMuted, 10}
+	schedules["migrate-without-a-sender"] = schedule{migrateWithoutASender, 6}
+	schedules["migrate-a-fourth-time-soon"] = schedule{migrateAFourthTimeSoon, 6}
+}
+
+// migrateWhileMuted kills a muted viewer's edge more often than its audio's indexes could jump, and once more as the sound returns.
+func migrateWhileMuted(w *world) {
+	w.startMigrating(3, func(l *layout) { l.doors = 1 })
+	crowd, began := w.seatOn(w.edges[0], 1), now()
+	client := httpClient(w.newClient(simnet.Path{Delay: time.Millisecond}))
+	choose := func(choice string) {
+		if status, reply := w.askAbout(crowd[0], client, w.frontDoors[0], http.MethodPatch, choice, http.Header{"Content-Type": {"application/json"}}); status/100 != 2 {
+			w.failf("%s got %d: %s", choice, status, reply)
+		}
+	}
+	choose(`{"mute":[true]}`)
+	w.crashInTurn(crowd[0], between(w, lease.MaxJumps, 2*lease.MaxJumps))
+	choose(`{"mute":[false]}`)
+	w.crashSoon(crowd[0])
+	w.expectGaps(crowd, began, videoGap, forever)
+	w.expectGaps(crowd, now()-time.Second, videoGap, bystanderGap)
+}
+
+// migrateWithoutASender does the same while nobody sends the viewer's stream.
+func migrateWithoutASender(w *world) {
+	w.startMigrating(3)
+	crowd, left := w.seatOn(w.edges[0], 1), now()
+	w.sender.leave()
+	time.Sleep(time.Second)
+	w.crashInTurn(crowd[0], between(w, lease.MaxJumps, 2*lease.MaxJumps))
+	w.skipped = now() - left
+	w.publish("")
+	w.crashSoon(crowd[0])
+	w.expectGaps(crowd, now()-time.Second, freeze, bystanderGap)
+}
+
+// migrateAFourthTimeSoon has a fourth crash follow the third before the viewer can have had a packet on every SSRC.
+func migrateAFourthTimeSoon(w *world) {
+	w.startMigrating(3, w.withSpares)
+	crowd := w.seatOn(w.edges[0], 1)
+	w.crashInTurn(crowd[0], lease.MaxJumps-1)
+	for range 2 {
+		w.kill(w.edge(crowd[0].edgeAt(now())))
+		time.Sleep(between(w, 600*time.Millisecond, 900*time.Millisecond))
+	}
+	w.await(crowd, resumeWithin, "no picture after a fourth crash")
+}
+
+// crashSoon kills a viewer's edge before, while or after it tells its backups of a change.
+func (w *world) crashSoon(v *watcher) {
+	time.Sleep(between(w, 0, oneOf(w, 100*time.Millisecond, time.Second)))
+	w.crashInTurn(v, 1)
+}
