@@ -38,7 +38,7 @@ func (t *receiveTrack) heardAlone(now mono.Time, timestamp uint32) cursor {
 		return cursor{}
 	}
 	reached := t.clock.picture + uint32(int64(int32(timestamp-t.clock.sound))*pictureTicks/soundTicks)
-	if t.session.viewer.played[t.line].name != 0 {
+	if len(t.names) > 0 {
 		reached -= uint32(soundLead)
 	}
 	return cursor{reached, true}
