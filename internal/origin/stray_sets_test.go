@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/lab/synth"
 )
 
 func TestNoPictureGoesOutWithThePPSOfADroppedFrame(t *testing.T) {
@@ -54,19 +55,84 @@ func TestAStraySPSCostsOneGroupIfSetsAreRepeated(t *testing.T) {
 	c.wantAllBut(strayAt, 2*group)
 }
 
-// See journal/bugs/stray-sps-stops-video.md.
 func TestAStraySPSCostsOneGroupIfSetsAreSentOnce(t *testing.T) {
+	c := newCamera(t, 1, 300)
+	c.setsOnce = true
+	c.sendAStraySPS()
+	c.wantOwnSets()
+	c.wantAllBut(strayAt, 2*group)
+}
+
+// sendAFalseKeyframe sends eight groups with the sets only once. One packet reads as the SPS of another size, and the start of a keyframe.
+func (c *camera) sendAFalseKeyframe(victim int) {
+	other := testkit.Must(synth.NewVideo(synth.VideoConfig{Height: 360, Slices: 1}))
+	sps, _ := other.ParameterSets()
+	key, _ := other.Encode(synth.Shot{Key: true, Bytes: 300})
+	c.setsOnce = true
+	for n := range 8 * group {
+		units, at := c.shoot()
+		payloads := cut(units...)
+		if n == victim {
+			payloads[0] = cut(sps, key[len(key)-1][:20])[0]
+		}
+		c.send(at, true, payloads...)
+		c.wait()
+	}
+	c.rest()
+}
+
+func TestNoPictureGoesOutWithTheSPSOfAFalseKeyframe(t *testing.T) {
+	for _, size := range []int{300, 3000} {
+		for victim := group + 1; victim < 2*group; victim++ {
+			c := newCamera(t, 1, size)
+			if c.sendAFalseKeyframe(victim); slices.Contains(c.heights, 360) || slices.Contains(c.delivered, -1) {
+				t.Fatalf("after frame %d, the frames %v have the heights %v", victim, c.delivered, c.heights)
+			}
+			if victim >= group+2 && victim < 2*group-3 {
+				c.wantAllBut(victim, 2*group)
+			}
+		}
+	}
+}
+
+// The pictures after it may be missing with no gap in RTP's numbers, so that their own seem to go on from the last group's.
+func TestTheOldSPSDoesNotReturnAfterADamagedKeyframeThatChangedIt(t *testing.T) {
+	for change := group + 1; change < 2*group; change++ {
+		for unsent := range group {
+			c := newCamera(t, 1, 300)
+			c.setsOnce = true
+			for n := range 6 * group {
+				units, at := c.shoot()
+				if n == change {
+					c.video = testkit.Must(synth.NewVideo(synth.VideoConfig{Height: 360, Slices: 1}))
+					sps, _ := c.video.ParameterSets()
+					key, _ := c.video.Encode(synth.Shot{Key: true, Bytes: 300})
+					units = [][]byte{sps, key[len(key)-1][:20]}
+				}
+				if n <= change || n > change+unsent {
+					c.send(at, true, cut(units...)...)
+				}
+				c.wait()
+			}
+			for i, n := range c.delivered {
+				if n < 0 || n >= change && c.keys[i] && c.heights[i] != 360 {
+					t.Fatalf("with a change at %d and %d pictures unsent, frame %d went out with the sets of %d lines", change, unsent, n, c.heights[i])
+				}
+			}
+		}
+	}
+}
+
+// See journal/bugs/stray-sps-stops-video.md.
+func TestAStraySPSJustBeforeAKeyframeCostsOneGroup(t *testing.T) {
 	if testkit.ExpectFailure(t, "no picture follows the damaged packet") {
 		return
 	}
+	const victim = 2*group - 1
 	c := newCamera(t, 1, 300)
-	c.setsOnce = true
-	if c.sendAStraySPS(); slices.Contains(c.delivered, -1) {
-		testkit.Unexpected(t, "a damaged picture is among %v", c.delivered)
-	}
-	if slices.Max(c.delivered) == strayAt-1 {
+	if c.sendAFalseKeyframe(victim); slices.Max(c.delivered) == victim-1 {
 		t.Fatal("no picture follows the damaged packet")
 	}
 	c.wantOwnSets()
-	c.wantAllBut(strayAt, 2*group)
+	c.wantAllBut(victim, 2*group)
 }

@@ -4,7 +4,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
-- [A damaged packet that reads as an SPS stops the video](stray-sps-stops-video.md)
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
@@ -37,6 +36,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
+- [A damaged packet that reads as an SPS stops the video](stray-sps-stops-video.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)

@@ -38,6 +38,7 @@ An earlier fix sent marks as a fourth entry of every offer, and let sound follow
 And so short a wait takes the air from an encoder that has only stalled for 2 s, whose picture then needs a keyframe.
 A wait of 2.5 s was tried too. It passes the test that is expected to fail, and breaks `TestSoundDoesNotTakeTheAirFromAStillScreen` and `TestAStandbysSoundGoesOnUntilTheKeyframeOfAPrimaryThatHadStalled`.
 A stall of 3 to 5 s looks like a crash until it ends, so any wait trades the one's picture for the other's sound.
+To have both, the standby's sound would have to be carried inside the stalled primary's publication. That was not tried, since the order of frames rests on a publication having one sender.
 
 **Cost.** Newcomers get no still of the old session's last picture. A sender that stalls for over 5.7 s beside a standby of sound comes back at its next keyframe.
 Offers of sound alone are about 24 bytes longer. A takeover of sound grows by the trail, and a new sender's begins at its first mark, 0.16 s later on average; its silence waits up to 5 s.

@@ -43,6 +43,7 @@ func (r *Recutter) Begin(timestamp uint32, missing int) {
 			l.gap.before = l.latest
 		}
 		l.gap.missing += missing
+		r.replacement.testing = false
 	}
 	l.now = timestamp
 }
@@ -103,10 +104,11 @@ func (r *Recutter) keep(units [][]byte, carried int) (number uint32, known bool)
 	if !hasSequence {
 		r.adopt(units[carried:])
 	} else if key || l.stale || len(r.sets.sequences) == 0 {
-		if sequence, picture := r.adopt(units); sequence && (picture || key && l.gap.missing == 0) {
+		if sequence, picture := r.adoptSequence(units); sequence && (picture || key && l.gap.missing == 0) {
 			l.stale, l.unsure, l.unbroken, l.gap = false, false, l.unbroken && l.gap.missing == 0, gap{}
 		}
 	}
+	r.testReplacement(units[leading])
 	header, err := parseSliceHeader(units[leading])
 	set, known := r.sets.sequenceOf(header.pictureSetID)
 	if err != nil || !known || units[leading][0]&forbiddenBit != 0 {

@@ -33,6 +33,8 @@ type Recutter struct {
 	vetting   vetting
 	announced idSet // the picture sets that last led a frame
 
+	replacement replacement
+
 	carried   []byte // units that came without a picture, in Annex B form. They join the next
 	doubted   bool   // something has come with a timestamp of its own and no picture, and may have taken the place of one
 	pictureAt uint32 // the timestamp of the latest picture

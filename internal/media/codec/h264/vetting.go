@@ -67,11 +67,14 @@ func (r *Recutter) vet(before parameterSets, b brought, sound bool) {
 	}
 	if sound {
 		v.trust = v.after(before, b)
+	} else if r.replaces(before.sequences) {
+		r.refuseReplacement(r.losses.now)
 	}
 }
 
 // Disown says that the frame with the given timestamp has turned out to be damaged, after Recut took it.
 func (r *Recutter) Disown(timestamp uint32) {
+	r.refuseReplacement(timestamp)
 	for id, at := range r.vetting.changedAt {
 		if at == timestamp {
 			r.vetting.doubted.add(id)
