@@ -7,6 +7,7 @@ import (
 	"compress/gzip"
 	"crypto/sha256"
 	"embed"
+	"encoding/base64"
 	"fmt"
 	"maps"
 	"mime"
@@ -31,12 +32,21 @@ const basePolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img
 	"base-uri 'none'; form-action 'none'; "
 
 const (
-	// The watch page may be framed by anyone, and fails over to front doors that it learns of later.
-	watchPolicy = basePolicy + "connect-src http: https:; media-src blob: http: https:; worker-src blob:"
+	// Viewers and senders fail over to front doors that they learn of later.
+	clientPolicy = basePolicy + "connect-src http: https:; media-src blob: http: https:; worker-src blob:"
 	// Pages that can open a camera or drain a node may not be framed.
-	publishPolicy = watchPolicy + "; frame-ancestors 'none'"
+	publishPolicy = clientPolicy + "; frame-ancestors 'none'"
 	fleetPolicy   = basePolicy + "connect-src 'self'; frame-ancestors 'none'"
 )
+
+// The watch page may be framed by anyone. It takes its libraries from another front door if its own has gone.
+var watchPolicy = clientPolicy + "; script-src-elem 'self' " + hashSource("hls.js") + " " + hashSource("cea608.js")
+
+// hashSource allows this very version of a library, from any address.
+func hashSource(library string) string {
+	hash := sha256.Sum256(embedded(vendor + library))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
+}
 
 // MountPublic adds a front door's pages: /watch/{broadcast}, /publish/{broadcast}/{stream} and
 // /assets/. They hold no secrets, so they need no token.

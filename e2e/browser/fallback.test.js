@@ -122,3 +122,16 @@ test('in HLS a live stream stands in for one that is not, and nothing from WebRT
     player.viewer.behindLive && player.element.querySelector('[data-main][data-state=playing]') && player.element.textContent }`));
   assert.doesNotMatch(String(shown), /1-0|Goal|CC1/);
 });
+
+test('the watch page takes hls.js from another door if its own refuses or hangs', async (t) => {
+  const cluster = await Cluster.start(t, { flags: ['--packagers=1'] });
+  await cluster.send([GAME]);
+  for (const hangs of [false, true]) {
+    const page = await openPage(t, 'about:blank');
+    await page.addInitScript('delete window.RTCPeerConnection');
+    await page.route(`${cluster.door}/assets/vendor/*`, (route) => hangs || route.abort());
+    await page.goto(`${cluster.door}/watch/cup#token=${cluster.token}`, { waitUntil: 'commit' });
+    await plays(page, 'game');
+    await page.close();
+  }
+});

@@ -91,6 +91,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
+- [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)

@@ -15,7 +15,7 @@ A rendition's playlist moves only when it gets a sample, and a stale one was ser
 ## The fix
 
 A layer that is 6 s behind another answers 404, and hls.js then changes layer. The same was tried for the audio, but hls.js reported no fatal error, and stayed frozen.
-Continuing a live playlist with a stand-in or with silence was not tried. Packagers would have to agree on where that begins and ends, and the order in which they get different tracks may differ.
+Continuing a live playlist with a stand-in or with silence was not tried. Packagers would have to agree on where that begins and ends, and the order in which they get different tracks may differ. Silence that is listed too soon would also take the place of sound that is only late, in the recording too.
 
 ## The cost
 

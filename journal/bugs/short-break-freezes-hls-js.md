@@ -23,6 +23,8 @@ Two were tried with five players at each break, once with both codecs and once w
 | The last gap lasts 1 ms | 9 and 2 |
 | All gaps last 1 ms, and the segment before them takes their time | 9 and 3 |
 
+A third try listed each gap's parts too, with `GAP=YES`, so that hls.js could not pass over a gap as it goes from part to part. It then met both gaps, took them for errors, and changed variant. All five players froze at the second break.
+
 So the hole itself probably has to go, with silence and a still picture in its place. That was not tried. The still would repeat a picture in a live playlist, and packagers that had different amounts of the old sender would have to agree on it.
 
 ## The cost

@@ -23,7 +23,7 @@ The replay shows the other layer for the whole group. A pause that ends before i
 ## What is open
 
 With keyframes 5 s apart, a pause of 2.5 s still froze the replay in both of two runs. The segment in which the layer stops then has no keyframe, nor has the other layer's, and a stand-in can begin only at one.
-`export` goes back to the keyframe before. A replay cannot, since it may already have listed those segments. No fix was tried.
+`export` goes back to the keyframe before. A replay cannot, since it may already have listed those segments. No fix was tried: a growing replay would have to hold every group back until the next has begun, and so stay further behind live.
 
 ## The test
 

@@ -24,6 +24,8 @@ const DENIALS_BELIEVED = 4;
 
 /** The front doors that a client knows of: the one that it was given, and those that replies list. */
 export class Doors {
+  /** Those of the latest list that anything on this page has had. @type {string[]} */
+  static lastListed = [];
   #home;
   #token = '';
   /** The one on which the last session was granted. Only that is good past its expiry, beside the session's ticket. */
@@ -204,6 +206,7 @@ export class Doors {
     for (const url of lost) this.#scout(url);
     if (others.length === 0) return;
     this.#doors = [...new Set([door, ...(lost.length > 0 ? this.#beyond : []), ...others, this.#home])];
+    Doors.lastListed = this.#doors;
     this.#apart = others[0] === door ? door : undefined;
   }
 

@@ -1,3 +1,5 @@
+import { loadLibrary } from './libraries.js';
+
 /** @import { SEI } from './sei.js' */
 
 /** @typedef {'CC1' | 'CC2' | 'CC3' | 'CC4'} Channel */
@@ -48,7 +50,7 @@ export class Captions {
 
   #load() {
     this.#requested = true;
-    import('../vendor/cea608.js').then((library) => {
+    loadLibrary('cea608.js', import('../vendor/cea608.js')).then((library) => {
       this.#decoder ??= new Decoder(library);
       this.#decode();
     }, () => {});

@@ -1,4 +1,5 @@
 import { ANY_PACKAGER, loaderFor } from './hls-loader.js';
+import { loadLibrary } from './libraries.js';
 
 /** @import Hls from 'hls.js' */
 /** @import { Mirrors } from './mirrors.js' */
@@ -102,7 +103,8 @@ export class HLSPlayback {
    * @param {RecordingStart} [from]
    */
   async #start(path, mirrors, token, from) {
-    const { default: Hls, LoadStats } = /** @type {typeof import('hls.js')} */ (/** @type {unknown} */ (await import('../vendor/hls.js')));
+    const library = /** @type {unknown} */ (await loadLibrary('hls.js', import('../vendor/hls.js')));
+    const { default: Hls, LoadStats } = /** @type {typeof import('hls.js')} */ (library);
     if (this.#closing.signal.aborted) return;
     const loader = loaderFor(mirrors, token, LoadStats);
     const hls = (this.#hls = new Hls({
