@@ -103,6 +103,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [An origin that took long to copy the histories never sent a webhook again](slow-copy-taken-for-a-pause.md)
 - [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
 - [A browser froze a second time after an encoder's stall](second-freeze-after-a-stall.md)
 - [An export that was sent again brought its old timed messages](export-brings-old-messages.md)

@@ -27,7 +27,7 @@ const (
 	GoneCall rpc.Method[[]string, bool] = "origins-gone"
 
 	roundInterval = 500 * time.Millisecond
-	// A step of a round that takes pauseThreshold shows that the process has stood still. It is longer than the step's calls can take.
+	// What a step of a round has found is stale after pauseThreshold. A process that has stood still for as long fetches the histories again.
 	pauseThreshold = 10 * time.Second
 	// deliveredMemory is how long an origin tells the others of a delivery. One that has not asked for so long fetches the histories.
 	deliveredMemory = 2 * pauseThreshold
@@ -67,6 +67,8 @@ type Service struct {
 	rank      int
 	stored    uint64    // the version up to which events may be sent
 	roundAt   time.Time // when a round last finished a step
+	ranAt     time.Time // when the process was last seen to run
+	paused    bool      // it has stood still since the last step
 	posting   int
 	delivered map[string]time.Time // by ID
 	stats     Stats
@@ -82,7 +84,7 @@ type Stats struct {
 
 // New reads what an earlier process has left, and makes the origin answer the others.
 func New(config Config) (*Service, error) {
-	s := &Service{config: config, client: newClient(config.Host), delivered: map[string]time.Time{}, roundAt: time.Now()}
+	s := &Service{config: config, client: newClient(config.Host), delivered: map[string]time.Time{}, roundAt: time.Now(), ranAt: time.Now()}
 	if config.URL != "" {
 		s.receiver, s.file = eventID(config.URL), statefile.File[[]History]{Path: config.StatePath, Version: fileVersion}
 	}
@@ -159,19 +161,27 @@ func (s *Service) step(ctx context.Context, act func(now time.Time)) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	paused := now.Sub(s.roundAt) > pauseThreshold
-	if s.roundAt = now; paused || ctx.Err() != nil {
-		s.followed = nil
+	if s.noteRunning(now); s.paused {
+		s.followed, s.paused = nil, false
+	}
+	stale := now.Sub(s.roundAt) > pauseThreshold
+	if s.roundAt = now; stale || ctx.Err() != nil {
 		return false
 	}
 	act(now)
 	return true
 }
 
+// noteRunning tells a pause from a slow round, such as one that copies many histories. It is called often, with mu held.
+func (s *Service) noteRunning(now time.Time) {
+	s.paused, s.ranAt = s.paused || now.Sub(s.ranAt) > pauseThreshold, now
+}
+
 // watchOwnSenders notes this origin's senders while a round waits for silent nodes. One could otherwise come and go unseen.
 func (s *Service) watchOwnSenders(ctx context.Context) {
 	for range ticks(ctx, roundInterval) {
 		s.mu.Lock()
+		s.noteRunning(time.Now())
 		overdue := time.Since(s.roundAt) > roundInterval*3/2
 		s.mu.Unlock()
 		if !overdue {
@@ -189,13 +199,18 @@ func (s *Service) watchOwnSenders(ctx context.Context) {
 func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (rank int, delivered map[string]bool) {
 	followed := map[string]*uint64{}
 	delivered = map[string]bool{}
+	var fetches sync.WaitGroup
 	for origin, report := range reports {
 		if origin == s.config.Name || report.Receiver != s.receiver {
 			continue
 		}
-		if shared := s.followed[origin]; shared != nil || s.adoptFrom(ctx, origin) {
-			followed[origin] = cmp.Or(shared, new(uint64))
-		}
+		fetches.Go(func() {
+			if shared := s.followed[origin]; shared != nil || s.adoptFrom(ctx, origin) {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				followed[origin] = cmp.Or(shared, new(uint64))
+			}
+		})
 		if origin < s.config.Name {
 			rank++
 		}
@@ -203,6 +218,7 @@ func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (
 			delivered[id] = true
 		}
 	}
+	fetches.Wait()
 	s.followed = followed
 	return rank, delivered
 }
