@@ -100,6 +100,9 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 
 // State implements backup.Session.
 func (v *viewer) State(withSecrets bool) backup.State {
+	if v.seating.claimUntil == 0 {
+		v.edge.register.Number(v.visit.Visit)
+	}
 	conn := v.receiver.conn
 	state := backup.State{Reports: conn.Counts().Reports, Numbered: v.account.Numbered(), Capacity: v.link.Capacity(), Choice: v.choice, Renewed: v.migration.renewed, Renewal: v.migration.renewal}
 	state.Planned, state.History, state.Overlap = v.migration.plan.since != 0, v.visit.history(), v.describeOverlap()

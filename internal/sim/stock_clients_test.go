@@ -8,7 +8,7 @@ import (
 
 // These schedules each bring about some trouble for one stock client.
 func init() {
-	addKnownIssue("a-young-session-is-not-counted", edgeDiesBeforeCountingASession, `the fleet counts 0.0 sessions`)
+	schedules["totals-count-a-young-session"] = schedule{edgeDiesBeforeCountingASession, 6}
 	schedules["unheard-stock-client"] = schedule{stockClientLosesItsFeedback, 6}
 }
 

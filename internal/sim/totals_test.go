@@ -16,6 +16,7 @@ import (
 
 func init() {
 	schedules["totals-through-restarts"] = schedule{totalsThroughRestarts, 10}
+	schedules["totals-of-a-joining-crowd"] = schedule{totalsOfAJoiningCrowd, 10}
 	schedules["lines-after-a-death"] = schedule{linesAfterADeath, 10}
 }
 
@@ -52,6 +53,25 @@ func totalsThroughRestarts(w *world) {
 		time.Sleep(copied)
 		w.expectCounts(peak, time.Duration(len(w.viewers))*1500*time.Millisecond)
 	}
+}
+
+// totalsOfAJoiningCrowd takes an edge away when rounds have read some of its sessions, and not the others. Each must count once.
+func totalsOfAJoiningCrowd(w *world) {
+	w.startMigrating(3)
+	crowd := w.arrive(16, 2*time.Second)
+	for _, v := range crowd {
+		v.stock, v.browser, v.query = true, true, "?edge="+w.edges[0].name
+	}
+	for until := now() + 2*startWithin; crowd.count(hasConnected) < len(crowd) && now() < until; {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(oneOf(w, 0, between(w, 0, time.Second)))
+	mend := oneOf(w, w.kill, w.silence, w.drain)(w.edges[0])
+	time.Sleep(between(w, time.Second, resumeWithin))
+	mend()
+	time.Sleep(2 * resumeWithin)
+	figures := must(w.operator(w.origins[0]).Broadcast(context.Background(), broadcast))
+	w.expectCount("sessions", float64(figures.Sessions), float64(len(crowd)), 0)
 }
 
 // awaitFleet returns once every node is ready and knows all the others.

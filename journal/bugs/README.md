@@ -28,7 +28,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
-- [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
@@ -273,6 +272,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge keeps a migrated viewer who is heard, but cannot hear it](heard-viewer-cannot-hear.md)
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [An edge that began to drain lost a session that was on its way to it](heir-begins-to-drain.md)
+- [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
 - [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [An edge that cannot measure a migrated viewer's link picks the wrong layer](heir-picks-the-wrong-layer.md)

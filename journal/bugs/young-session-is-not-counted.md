@@ -1,19 +1,21 @@
 # A session that migrates just after it connects is missing from the broadcast's total
 
-Ids: N13 of f187c207
-
-State: open
+State: fixed
 
 Found by: [the outside check](../outside-check.md), and a model tester (history-12 of f187c207)
 
-**How it showed.** A broadcast's `sessions` was 193, although 206 sessions had played. Twelve had migrated from an edge that was killed half a second after their offers, and twelve from one that was drained in their handshakes.
-The record does not show which of them were missed. The count of viewers and the session log were right.
+**How it showed.** A broadcast's `sessions` was 193, although 206 sessions had played. In history-12, it was 4 of 16. The count of viewers and the session log were right.
 
-**Cause,** from the code. A backup takes every session that it inherits as counted. But the first edge counts a session only at its next look, which comes twice a second, and an origin collects that count once a second.
-If the edge dies or hands the session over before then, nobody counts it.
+**Cause.** A backup takes every session that it inherits as counted. But the first edge counts a session only at its next look, which comes twice a second, and an origin collects that count once a second.
+If the edge died before then, nobody counted it.
 
-A drain now waits for a newcomer's first frame, by which the session counts.
+**Fix.** The first edge numbers a session before any backup learns of it. An edge that inherits a young session reports that number to the origins, as a reading of the first edge's count.
+They keep the highest reading, so nothing is counted twice, even if the first edge wakes again.
 
-**Options for a death, not built.** The edge could tell the backups once an origin has collected the count. A death between the two would then count the session twice. An exact total needs the origins to keep the IDs of young sessions.
+**An option that was dropped.** The edge could tell the backups once an origin has collected the count. A death between the two would count the session twice.
 
-**Test.** `TestKnownIssues/a-young-session-is-not-counted` shows it for a death.
+**Cost.** A session's leases are about 20 bytes longer in its first 35 s.
+
+**The limit that remains.** A session that ends with its edge, before any round, has no edge to report it. The metric `sessions_total` is each node's own, and does not change.
+
+**Tests.** `totals-count-a-young-session` and `totals-of-a-joining-crowd` in `internal/sim` pass 60 seeds each. The first was an expected failure before.

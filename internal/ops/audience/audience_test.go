@@ -156,7 +156,13 @@ func largeRound(nodes, perNode int) map[string][]Counts {
 func TestTheLargestMessagesFitInACall(t *testing.T) {
 	var collector Collector
 	collector.Count(kickOff, largeRound(1000, 8))
-	for name, message := range map[string]any{"counts": largeRound(1, MaxBroadcasts+1), "summary": collector.Summarize(Query{}), "page": collector.Page("")} {
+	counts := largeRound(1, MaxBroadcasts+1)
+	for node, all := range counts {
+		for i := range maxOrdinals {
+			all[i].Inherited = []Ordinal{{Node: node, Epoch: kickOff.UnixMicro(), Sessions: 1e5}}
+		}
+	}
+	for name, message := range map[string]any{"counts": counts, "summary": collector.Summarize(Query{}), "page": collector.Page("")} {
 		var encoded []byte
 		if err := codec.NewEncoderBytes(&encoded, new(codec.MsgpackHandle)).Encode(message); err != nil || len(encoded) > 1<<20 {
 			t.Errorf("%s take %d bytes: %v", name, len(encoded), err)

@@ -51,6 +51,9 @@ func (c *Collector) Count(now time.Time, round map[string][]Counts) {
 			if t.take(node, shareOf(counts)) || counts.Gauges.Viewers > 0 {
 				t.UsedAt = at
 			}
+			for _, o := range counts.Inherited {
+				t.take(o.Node, Share{Epoch: o.Epoch, Current: Totals{Sessions: o.Sessions}})
+			}
 			gauges := present[t]
 			gauges.add(counts.Gauges)
 			present[t] = gauges

@@ -125,6 +125,8 @@ type Counts struct {
 	Epoch  int64
 	Gauges Gauges
 	Totals Totals
+	// Inherited are readings of other edges' counts, which young sessions have brought with them.
+	Inherited []Ordinal
 }
 
 func largestFirst(a, b Counts) int {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mailbox"
@@ -39,15 +40,19 @@ type Register struct {
 
 	mu         sync.Mutex
 	visits     []*Visit
-	entries    map[string]*entry
-	resting    map[string]*entry
+	inherited  ordinals
 	observedAt mono.Time
 	resumedAt  mono.Time // after the latest pause
+
+	// These maps have a lock of their own, which is taken last, so that Number never waits for an observation.
+	entriesMu        sync.Mutex
+	entries, resting map[string]*entry
 }
 
 type entry struct {
 	Counts
-	usedAt mono.Time
+	usedAt   mono.Time
+	numbered atomic.Int64 // its sessions, with those that have an Ordinal and are yet to be counted
 }
 
 // Add begins to count a visit, whose session has just been given an ID.
@@ -85,13 +90,17 @@ func (r *Register) observe(now mono.Time) {
 	if r.observedAt = now; span > pauseThreshold {
 		span, r.resumedAt = 0, now
 	}
+	r.entriesMu.Lock()
 	for _, counts := range r.entries {
 		counts.Gauges = Gauges{}
 	}
+	r.entriesMu.Unlock()
 	r.visits = slices.DeleteFunc(append(r.visits, r.arrivals.Take()...), func(visit *Visit) bool {
 		seen := visit.viewer.Observe(now)
 		if seen.Connected {
 			if visit.counts == nil {
+				r.Number(visit)
+				r.noteOrdinal(now, visit)
 				visit.counts = r.entry(visit.whose().Broadcast, MaxBroadcasts)
 			}
 			visit.counts.usedAt = now
@@ -100,12 +109,17 @@ func (r *Register) observe(now mono.Time) {
 		if seen.Final != nil && seen.Final.End != Migrated && visit.counted && r.Ended != nil {
 			r.Ended(visit.describe(r.Node, *seen.Final))
 		}
+		if seen.Final != nil && !visit.counted {
+			visit.returnNumber()
+		}
 		return seen.Final != nil
 	})
 }
 
 // entry returns a broadcast's, or that of Other if the broadcast has none and there are too many.
 func (r *Register) entry(broadcast string, limit int) *entry {
+	r.entriesMu.Lock()
+	defer r.entriesMu.Unlock()
 	if r.entries[broadcast] == nil && len(r.entries) >= limit {
 		broadcast = Other
 	}
@@ -118,7 +132,7 @@ func (r *Register) entry(broadcast string, limit int) *entry {
 	}
 	if r.entries[broadcast] == nil {
 		broadcast = strings.Clone(broadcast) // it may be a part of a long request
-		r.entries[broadcast] = &entry{Counts: Counts{Broadcast: broadcast, Epoch: time.Now().UnixMicro()}}
+		r.entries[broadcast] = &entry{Counts: Counts{Broadcast: broadcast, Epoch: time.Now().UnixMicro()}, usedAt: mono.Now()}
 	}
 	return r.entries[broadcast]
 }
@@ -137,9 +151,12 @@ func (r *Register) Refuse(now mono.Time, broadcast string, reason signal.Reason)
 // Counts returns the node's counts, the largest audience first, and lets the broadcasts rest that have long been idle.
 func (r *Register) Counts(now mono.Time) []Counts {
 	r.mu.Lock()
+	r.entriesMu.Lock()
+	inherited := r.inherited.byBroadcast(now)
 	all, paused := make([]Counts, 0, len(r.entries)), len(r.visits) > 0 && now.Sub(r.observedAt) > pauseThreshold
 	for broadcast, kept := range r.entries {
 		counts := kept.Counts
+		counts.Inherited = inherited[broadcast]
 		if counts.Totals.Refusals = maps.Clone(counts.Totals.Refusals); paused {
 			counts.Gauges = Gauges{}
 		} else if now.Sub(kept.usedAt) > RestAfter {
@@ -149,6 +166,7 @@ func (r *Register) Counts(now mono.Time) []Counts {
 		all = append(all, counts)
 	}
 	r.forget(now)
+	r.entriesMu.Unlock()
 	r.mu.Unlock()
 	slices.SortFunc(all, largestFirst)
 	return all
@@ -170,6 +188,8 @@ func (r *Register) forget(now mono.Time) {
 func (r *Register) Records(now mono.Time, clock time.Time) (records []Record) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.entriesMu.Lock()
+	defer r.entriesMu.Unlock()
 	for _, kept := range slices.AppendSeq(slices.Collect(maps.Values(r.entries)), maps.Values(r.resting)) {
 		record, share := newRecord(kept.Broadcast, time.UnixMicro(kept.Epoch).Unix(), clock.Add(kept.usedAt.Sub(now)).Unix()), shareOf(kept.Counts)
 		share.Current.Refusals = maps.Clone(share.Current.Refusals)

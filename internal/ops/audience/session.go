@@ -113,6 +113,7 @@ type History struct {
 	Layers              [media.MaxLayers]int64
 	Layer               int // of the main picture at AsOf, or -1
 	Freezes, Migrations int
+	Ordinal             *Ordinal // nil once it has been watched for ordinalLife
 }
 
 // longestUnreported is a little more than the age of the oldest state that a backup edge can have.

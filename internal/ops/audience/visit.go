@@ -49,10 +49,11 @@ type Visit struct {
 	counts  *entry
 	counted bool // as one of its broadcast's sessions, here or at an earlier edge
 
-	mu       sync.Mutex
-	identity Identity
-	history  History
-	frozen   bool
+	mu         sync.Mutex
+	identity   Identity
+	history    History
+	frozen     bool
+	numberedIn *entry // nil until Register.Number has given it a number at this edge
 }
 
 // NewVisit returns the visit of a session that begins now, or of one that has migrated here with a history.
@@ -101,7 +102,9 @@ func (v *Visit) count(now mono.Time, seen Observation, watching bool, span time.
 		return
 	}
 	history.Layer = seen.Layer
-	history.watch(span.Milliseconds())
+	if history.watch(span.Milliseconds()); history.Watched > ordinalLife.Milliseconds() {
+		history.Ordinal = nil
+	}
 	totals.setWatched(totals.watched().plus(longTime{rest: span}))
 	if gauges.Viewers++; seen.Layer >= 0 {
 		gauges.Layers[seen.Layer]++
