@@ -217,7 +217,8 @@ func (s *Sender) nextKeyframeFollows(now mono.Time) bool {
 	if c := &s.campaign; c.bid.Against != 0 {
 		return s.arrivals.frameAt == 0 || now.Sub(c.delaySince) > c.bid.Delay
 	}
-	return now.Sub(s.candidate.ShownUntil(now)) > splice.UnknownLag+s.lag()+hop.BeatInterval
+	// What makes a keyframe slower than other frames comes after its capture, so it does not count here.
+	return now.Sub(s.candidate.ShownUntil(now)) > splice.UnknownLag+s.arrivals.frameLag+s.candidate.Trail()+hop.BeatInterval
 }
 
 // Approach is called as the sender's handshake begins, and again for as long as it reports that the handshake must wait.

@@ -149,6 +149,22 @@ func TestARestartCostsAnEncoderThatCanBeAskedOnlyTheDefaultTrail(t *testing.T) {
 	})
 }
 
+func TestASlowFirstKeyframeDoesNotLengthenARestart(t *testing.T) {
+	eachSeed(t, 10, func(w *world) {
+		s, _ := w.twoEncoders(browser, [2]signal.Rank{plain}, signal.Trail{})
+		w.run(3 * time.Second)
+		s.leave(true)
+		w.after(time.Second, func() {
+			c, first := s.session, s.frame(0, instant{captured: w.now.Add(-700 * time.Millisecond)}, true)
+			c.origin.do(func() {
+				c.publication.Deliver(w.now, c.origin.wallClock(), first, truthOf(first.Payloads[0]).capturedAt)
+			})
+		})
+		gap := w.measure(8 * time.Second).stall
+		w.require(gap < signal.DefaultTrail+600*time.Millisecond, "the video froze for %v", gap)
+	})
+}
+
 func TestRandomFaultsOfLoopsAndSendersThatStateNothing(t *testing.T) {
 	eachSeed(t, *schedules/40, func(w *world) {
 		ranks := pick(w, [][2]signal.Rank{pairings[0], {backup, backup}, {plain, backup}})
