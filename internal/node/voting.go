@@ -118,7 +118,7 @@ func (n *Node) votingWarnings() []string {
 	const remedy = "keep three or five voters running, and give every node the same --voters"
 	switch needed := n.voterList().Majority(); {
 	case ready < needed:
-		return []string{fmt.Sprintf("%s (%s): %s. Nor can any other without encoder=own, if most voters are silent", stopped, tally, remedy)}
+		return []string{fmt.Sprintf("%s (%s): %s. Nor can any other but a browser or one with encoder=own, if most voters are silent", stopped, tally, remedy)}
 	case ready == needed && readyElsewhere:
 		return []string{fmt.Sprintf("if one more voter is lost, %s (%s): %s", stopped, tally, remedy)}
 	}

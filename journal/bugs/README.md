@@ -31,7 +31,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
-- [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 
 ## Partly fixed
 
@@ -89,6 +88,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A client that crossed a split with a timestamp alone saw pictures again](timestamp-alone-across-a-split.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
+- [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 - [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)

@@ -10,7 +10,7 @@ Found by: a model tester (leads, and the latest fixes)
 
 **Cause.** The first needs no permit until it hears of another, and the split kept it from hearing.
 
-**Fix.** No request goes without the voters' word, unless the sender says `encoder=own`. A lone sender's origin claims its stream in every roll call, and a voter grants no permit for a claimed stream.
+**Fix.** No request goes without the voters' word, unless the sender says `encoder=own` or is [a lone browser](lone-sender-needs-voters.md). A lone sender's origin claims its stream in every roll call, and a voter grants no permit for a claimed stream.
 The sender is asked while the voters that have not accepted the claim are no majority. Nothing rests on noticing a split, or on what an origin remembers.
 
 **Tries that failed.**
@@ -27,7 +27,15 @@ The sender is asked while the voters that have not accepted the claim are no maj
 A sender with a priority that connects after a lone sender's origin has failed is not asked for up to 62 s. A roll call grows by about 18 bytes for each lone sender.
 
 **What is left.** Two connections that both lack a priority can be asked together for 30 s of a split, or throughout if each side has half of the voters. A whole fleet closes one of the two, so the manual has no such set-up.
-The later one's origin sees just what it would if the first origin had died, and the sender had connected again. Waiting would leave every such sender unasked for 62 s.
+The later one's origin sees just what it would if the first origin had died, and the sender had connected again. So one of the two origins must give up something that is promised after the loss of one machine:
+
+| Rule | What it breaks |
+|---|---|
+| The later one waits for the first claim to lapse | A lone sender whose origin's machine is lost goes unasked for 62 s. Its first keyframe falls in its trail, so one that makes no other is dark for as long |
+| The first one stops as soon as it misses a roll call | A voter's pause of a second stops all requests. A request that its path still holds can meet the other's anyway |
+| Half of the voters are not enough for a claim | With two voters, the loss of one stops all requests |
+
+None is taken. Each would break P5 or P6 at an ordinary fault, for a set-up that f187c207 excluded too, and that works only while the fleet is split.
 
 A claim also counts at a voter that has stopped or is catching up, after 2.75 s. That voter may have forgotten a permit, which matters only if a path holds that request for longer during a split.
 Likewise, a restarted voter that can copy from no other votes after 33 s, which outlasts a claim but not a request that is held after its end.

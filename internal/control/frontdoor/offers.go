@@ -55,6 +55,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	rank.OwnEncoder = rank.OwnEncoder || !rank.StandsBy && sentByBrowser(r, offer)
 	came := mono.Now()
 	message, err := d.checkLastSession(r.Context(), signal.PublishRequest{Stream: id, Rank: rank})
 	if err != nil {
