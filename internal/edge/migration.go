@@ -181,6 +181,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		}
 		v.serveInterim(now, conn)
 		cover.NoteSeated(v.seating.seated.Load())
+		cover.NotePath(conn.Path())
 		v.guardKeyframes()
 		v.relieveSSRCs(now)
 	}

@@ -272,6 +272,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge keeps a migrated viewer who is heard, but cannot hear it](heard-viewer-cannot-hear.md)
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [An edge that began to drain lost a session that was on its way to it](heir-begins-to-drain.md)
+- [Backups kept a viewer's old address](backups-keep-an-old-address.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
 - [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)

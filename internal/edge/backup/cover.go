@@ -122,6 +122,14 @@ func (c *Cover) NoteSeated(seated bool) {
 	}
 }
 
+// NotePath has the backups told soon if the edge reaches the viewer on another path than they know of.
+func (c *Cover) NotePath(path udp.Ends) {
+	if l := c.leases; l != nil && l.path != path {
+		l.path = path
+		c.Changed()
+	}
+}
+
 // Changed has the backups sent the session's state soon.
 func (c *Cover) Changed() {
 	if c.leases != nil {

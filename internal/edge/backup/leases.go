@@ -6,6 +6,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/rtc/udp"
 )
 
 const (
@@ -33,6 +34,7 @@ type leases struct {
 	covered    bool                    // a backup could take over
 
 	askedAt mono.Time
+	path    udp.Ends  // to the viewer, as of the latest lease or the one that is due
 	staleAt mono.Time // when the backups are to be sent the session's state again
 	awaited uint64    // nothing may be sent while a backup can hold a lease with a lower number
 
@@ -77,7 +79,7 @@ func (l *leases) upkeep(now mono.Time, conn Conn, session Session, seated bool) 
 		}
 	}
 	if now >= l.staleAt || conn.Counts().Packets >= l.budget.DueAt(now.Sub(l.askedAt)) {
-		l.askedAt, l.staleAt = now, now.Add(refreshInterval)
+		l.askedAt, l.staleAt, l.path = now, now.Add(refreshInterval), conn.Path()
 		l.ask(conn, session, nil)
 	}
 	if now < l.heirUntil {

@@ -34,7 +34,7 @@ func (s *Service) mend(now mono.Time, owned *session) {
 			continue
 		}
 		paths := l.Places[i].Paths
-		if viewer := owned.viewer.Load(); viewer != nil && (paths == nil || tries.pause > 0) && l.mayFollowTo(i) {
+		if viewer := owned.viewer.Load(); viewer != nil && (!leadTo(paths, *viewer) || tries.pause > 0) && l.mayFollowTo(i) {
 			paths = append(likelyPaths(*viewer, p.candidates), paths...)
 		}
 		if paths != nil {
@@ -67,6 +67,19 @@ func likelyPaths(viewer netip.AddrPort, from []transport.Candidate) []udp.Ends {
 		}
 	}
 	return paths
+}
+
+func leadTo(paths []udp.Ends, viewer netip.AddrPort) bool {
+	return slices.ContainsFunc(paths, func(path udp.Ends) bool { return path.Peer == viewer })
+}
+
+// followViewer has a standby look for its viewer, if a lease shows that at a new address. A client does not check its backups again when that changes.
+// A new owner's port is no such sign, since some NATs give each peer another.
+func (s *Service) followViewer(w *ward, viewer netip.AddrPort, sameOwner bool) {
+	moved := viewer.Addr() != w.viewer.Addr() || sameOwner && viewer != w.viewer
+	if moved && viewer.IsValid() && w.viewer.IsValid() && w.paths != nil && !leadTo(w.paths, viewer) {
+		w.standby.ViewerMoved(likelyPaths(viewer, s.edge.Candidates()))
+	}
 }
 
 // noteViewer takes the address at which this edge reaches the viewer.

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"net/netip"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -27,9 +28,10 @@ type Edge interface {
 type Standby interface {
 	// ExpectCheck says that the viewer has connected to its owner.
 	ExpectCheck()
-	// These four are as in transport.Session.
+	// These five are as in transport.Session.
 	Restarted(local, peer transport.Credentials)
 	Recall(paths []udp.Ends, selected bool)
+	ViewerMoved(paths []udp.Ends)
 	Probe(since mono.Time)
 	AnsweredAt() mono.Time
 	// TakeOver goes on with the session, or says why not. Unless that is ErrNoRoomYet, it closes the standby.
@@ -48,9 +50,10 @@ type ward struct {
 	owner       *owner // the latest to speak of it
 	hold        lease.Hold
 	latest      Lease
-	notedAt     mono.Time  // when that came
-	paths       []udp.Ends // on which it has heard the viewer
-	connected   bool       // the viewer is known to have finished its handshake
+	notedAt     mono.Time      // when that came
+	viewer      netip.AddrPort // where an owner last reached it
+	paths       []udp.Ends     // on which it has heard the viewer
+	connected   bool           // the viewer is known to have finished its handshake
 }
 
 // Reached implements transport.StandbyWatcher, as Closed does.
@@ -63,6 +66,7 @@ func (w *ward) Closed() { w.service.tasks.Put(func() { w.service.drop(w) }) }
 // note takes a lease in place of the last one. A lease leaves out what the backup already has.
 func (w *ward) note(l *Lease) {
 	l.Secrets, l.Lineup = cmp.Or(l.Secrets, w.latest.Secrets), cmp.Or(l.Lineup, w.latest.Lineup)
+	w.viewer = cmp.Or(l.Path.Peer, w.viewer)
 	w.latest, w.notedAt, w.connected = *l, mono.Now(), true
 }
 
@@ -194,6 +198,7 @@ func (s *Service) renew(now mono.Time, o *owner, r *Renewal, reply *Reply) {
 		if w := s.ward(l.Hold); w == nil {
 			reply.Spent = append(reply.Spent, l.Hold)
 		} else if w.hold.Raise(pact, l.Limit, l.Number, l.Withdrawn) {
+			s.followViewer(w, l.Path.Peer, w.owner == o)
 			if w.owner != o && w.paths != nil {
 				o.reached = append(o.reached, Reached{w.id, w.paths})
 			}

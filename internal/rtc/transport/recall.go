@@ -26,6 +26,24 @@ type recall struct {
 // still has its selected pair at this address. Its checks then get a success, since an error would end the session.
 func (s *Session) Recall(paths []udp.Ends, selected bool) {
 	s.refusing.Store(!selected)
+	s.seek(paths)
+}
+
+// ViewerMoved tells a standby that the owner reaches the viewer at a new address, and gives the likely paths to that.
+// The standby closes soon unless the viewer answers on one of those, or on an old one.
+func (s *Session) ViewerMoved(paths []udp.Ends) {
+	s.Do(func(now mono.Time) {
+		if c := &s.conn; c.standby != nil && c.takeover == nil {
+			if !c.standby.outdated { // or it has such a limit already
+				c.heard = min(c.heard, now.Add(firstCheckWithin-consentLimit))
+				c.keepAlive(now)
+			}
+			s.seek(paths)
+		}
+	})
+}
+
+func (s *Session) seek(paths []udp.Ends) {
 	for _, ends := range paths[:min(len(paths), maxRoutes)] {
 		id, r := stun.NewTransactionID(), recall{s, path{Path: ends.Path()}}
 		s.endpoint.recalls.Store(id, r)
@@ -41,7 +59,8 @@ func (r recall) ended() bool {
 // check runs on no shard, so that the one at which the answer arrives gets the session.
 func (r recall) check(id [stun.TransactionIDSize]byte, wait time.Duration) {
 	e := r.session.endpoint
-	if _, open := e.recalls.Load(id); !open || r.ended() || wait > connectLimit {
+	tookOver := e.Session(r.session.ID()) != nil // a check in this role would then undo its nominations
+	if _, open := e.recalls.Load(id); !open || tookOver || r.ended() || wait > connectLimit {
 		e.recalls.Delete(id)
 		return
 	}
