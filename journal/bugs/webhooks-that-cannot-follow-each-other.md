@@ -10,6 +10,10 @@ Found by: a model tester that checked clients' records against the promises
 
 **The fix.** Origins [pass on each event before they send it](webhook-sent-before-it-was-stored.md). After every change, `History.reconcile` fits the pending events to the last eight settled ones. It drops an event that repeats the state before it, and an end that a delivered event rules out. It gives a live event its type by the one before it. A session that only a dead origin knew gets its end when that origin is back.
 
+**A second cause.** Seed 12 of `webhooks-at-random` failed at 79360624. An origin that was back from a cut reached an edge before the other origins, heard `not-live`, and ended a session that had long been taken over.
+An origin now waits 15 s with such an end, unless all origins have answered or an edge takes the silent ones for dead. So a cut between origins alone delays ends by that much.
+`TestAnOriginThatIsBackFromACutWaitsForTheOthersBeforeItEndsAStream` shows it.
+
 **What cannot be fixed.** Two origins that both reach the receiver, and not each other, cannot know what the other has sent. They would have to send nothing. The manual says that their events interleave, and the state is right after the heal.
 
 **Cost.** An outage that only one origin counted is not reported if the other's takeover was delivered first.

@@ -37,6 +37,7 @@ type stream struct {
 	version   uint64             // the tracker's, when the History last changed
 	latestAt  time.Time          // when Latest came to this origin
 	missingAt time.Time          // the first round since it was last seen on air; zero while it is
+	offAirAt  time.Time          // since when every round has confirmed that it is off air
 	arrivals  map[string]arrival // of the pending events, by ID
 	attempts
 }
@@ -171,7 +172,7 @@ func (t *tracker) noteOnAir(now time.Time, s *stream, airing Airing, round surve
 			s.add(s.Latest.thenOnAir(now.UnixMilli(), airing))
 		})
 	}
-	s.OnAirAt, s.missingAt = max(s.OnAirAt, heardAt), time.Time{}
+	s.OnAirAt, s.missingAt, s.offAirAt = max(s.OnAirAt, heardAt), time.Time{}, time.Time{}
 }
 
 func (t *tracker) noteMissing(now time.Time, s *stream, seen sighting, round survey) {
@@ -189,7 +190,13 @@ func (t *tracker) noteMissing(now time.Time, s *stream, seen sighting, round sur
 		grace = stopGrace
 	}
 	offAir := round.whole || seen.silent && round.othersGone || slices.Contains(round.notLive, s.Latest.Airing.Stream)
-	if offAir && now.Sub(s.missingAt) >= grace {
+	if s.offAirAt = cmp.Or(s.offAirAt, now); !offAir {
+		s.offAirAt = time.Time{}
+		return
+	}
+	// Origins that run, and have not answered, may know of later sessions.
+	informed := round.whole || round.othersGone || now.Sub(s.offAirAt) >= standInDelay
+	if informed && now.Sub(s.missingAt) >= grace {
 		t.change(now, s, func() { s.add(s.end(reason)) })
 	}
 }

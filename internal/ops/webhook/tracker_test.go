@@ -133,3 +133,20 @@ func TestAnOutageThatNoOriginSawEndsTheStreamOnceAnEdgeRulesOutTheOthers(t *test
 		}
 	}
 }
+
+// After a cut, an origin may reach an edge before it reaches the origins that know of a takeover.
+func TestAnOriginThatIsBackFromACutWaitsForTheOthersBeforeItEndsAStream(t *testing.T) {
+	w := watcher{now: time.UnixMilli(1e6)}
+	w.see(w.newSession("b"))
+	endsAfter := func(wait time.Duration, notLive ...media.StreamID) bool {
+		w.now = w.now.Add(wait)
+		w.observe(w.now, survey{began: w.now, reports: map[string]Report{"b": {}}, notLive: notLive})
+		return !w.streams[game].Latest.live()
+	}
+	if endsAfter(0) || endsAfter(time.Minute) || endsAfter(time.Second, game) || endsAfter(standInDelay-time.Second, game) {
+		t.Error("it has not waited")
+	}
+	if !endsAfter(time.Second, game) {
+		t.Error("it waits for good")
+	}
+}
