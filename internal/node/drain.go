@@ -58,9 +58,12 @@ func (n *Node) Drain() <-chan struct{} {
 func (n *Node) handOverCounts() {
 	ctx, cancel := context.WithTimeout(context.Background(), countsWithin)
 	defer cancel()
+	var signOffs sync.WaitGroup
+	signOffs.Go(func() { n.handOverSignOffs(ctx) })
 	if err := n.collector.HandOver(ctx); err != nil {
 		n.log.Warn("the audience's latest counts were not handed over", "error", err)
 	}
+	signOffs.Wait()
 	n.drain.counted.Store(true)
 }
 

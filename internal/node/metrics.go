@@ -57,6 +57,9 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.broadcasts(n.register.Counts(mono.Now()), n.edge != nil)
 	s.peaks(n.collector.Own(audience.Query{}))
 	s.counter("session_log_lost_lines_total", "Lines of the session log that could not be written.", n.sessionLog.lost())
+	for stream, at := range n.signOffs() {
+		s.with("stream", stream).gauge("stream_ended_timestamp_seconds", "When its sender ended it on purpose, if that was in the last two minutes.", float64(at)/1000)
+	}
 	var links udp.Stats
 	for i, tree := range n.trees {
 		s.with("role", string(n.plan.roles[i])).tree(tree.Stats(), tree.Busy())
@@ -195,9 +198,6 @@ func (s series) refusals(name, help string, counts map[signal.Reason]uint64) {
 func (s series) origin(stats origin.Stats) {
 	s.gauge("sender_load_ratio", "The share that senders take of the processor time that the origin has for them. From 0.75 it refuses more.", stats.Load)
 	s.gauge("senders", "Connected senders.", float64(len(stats.Senders)))
-	for stream, signOff := range stats.SignOffs {
-		s.with("stream", stream.String()).gauge("stream_ended_timestamp_seconds", "When its sender ended it on purpose, if that was in the last two minutes.", float64(signOff.At.UnixMilli())/1000)
-	}
 	type setting struct {
 		stream  string
 		problem origin.Problem

@@ -73,3 +73,27 @@ func TestAnOriginReportsOnlyStreamsThatWereEndedOnPurpose(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamsEndOnPurposeOutlastsARollingRestart(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		origin, edge := c.add("origin", "origin"), c.add("edge", "edge")
+		sender := c.publish(edge, "ended", 0)
+		time.Sleep(5 * time.Second)
+		sender.Close()
+		time.Sleep(time.Second)
+		<-origin.Drain()
+		later := c.add("later", "origin")
+		<-edge.Drain()
+		reported := func() bool {
+			return strings.Contains(c.do(http.MethodGet, later.adminURL()+"/metrics", "").body, `_stream_ended_timestamp_seconds{stream="cup/ended"}`)
+		}
+		if !reported() {
+			t.Error("the node that remains does not report the end")
+		}
+		if time.Sleep(2 * time.Minute); reported() {
+			t.Error("the series stays")
+		}
+	})
+}

@@ -50,6 +50,7 @@ type Node struct {
 	permits     *permit.Peer
 	revocations *revocation.Service
 	posted      timed.Hints
+	inherited   inheritedSignOffs
 	webhooks    *webhook.Service // nil unless it is an origin
 	door        *frontdoor.Door
 	holders     *frontdoor.Holders
@@ -107,7 +108,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{
-		n.lockState, n.listen, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.startRoles, n.openWebhooks,
+		n.lockState, n.listen, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.acceptSignOffs, n.startRoles, n.openWebhooks,
 		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.watchUnrecorded, n.shareMessages, n.keepMessagesAcrossRestart,
 		n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
 	} {

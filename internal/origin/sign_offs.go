@@ -8,8 +8,8 @@ import (
 	"spillway.example/spillway/internal/media"
 )
 
-// signOffMemory is long enough for a monitor to see a sign-off several times.
-const signOffMemory = 2 * time.Minute
+// SignOffMemory is long enough for a monitor to see a sign-off several times.
+const SignOffMemory = 2 * time.Minute
 
 // SignOff is a stream's end on purpose: its sender was on air, said goodbye, and reported no failure.
 type SignOff struct {
@@ -35,7 +35,7 @@ func (s signOffs) note(left *sender) {
 
 // recent forgets the old sign-offs, and returns the rest.
 func (s signOffs) recent() signOffs {
-	maps.DeleteFunc(s, func(_ media.StreamID, signOff SignOff) bool { return time.Since(signOff.At) > signOffMemory })
+	maps.DeleteFunc(s, func(_ media.StreamID, signOff SignOff) bool { return time.Since(signOff.At) > SignOffMemory })
 	return s
 }
 

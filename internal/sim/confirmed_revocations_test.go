@@ -26,6 +26,8 @@ func init() {
 	schedules["revocations-turned-on"] = schedule{stateDirectoriesAreAddedToARunningFleet, 4}
 	schedules["revocations-forgotten-node"] = schedule{allWhoKnewACutOffNodeRestart, 4}
 	schedules["revocations-drained-node"] = schedule{aNodeThatWasDrainedAndStoppedIsNotNamed, 1}
+	schedules["revocations-missed-drain"] = schedule{aNodeIsDrainedWhileAVoterIsDown, 0}
+	knownIssues["a-voter-misses-a-drain"] = knownIssue{"revocations-missed-drain", `a drained node was named`, 1, 1}
 	schedules["revocations-long-list"] = schedule{aLongListIsNotSentAgain, 1}
 }
 
@@ -286,5 +288,17 @@ func allWhoKnewACutOffNodeRestart(w *world) {
 	time.Sleep(5 * time.Second)
 	if confirmed := must(w.revoke(rest[0], false, "ann")); !slices.Contains(confirmed.Unreached, far.name) && w.accepts(far, "ann") {
 		w.failf("a forgotten node was not named")
+	}
+}
+
+func aNodeIsDrainedWhileAVoterIsDown(w *world) {
+	w.startKeepingRevocations(func(*node.Config) {})
+	restart := w.kill(w.origins[2])
+	w.drain(w.edges[1])
+	time.Sleep(15 * time.Second)
+	restart()
+	time.Sleep(10 * time.Second)
+	if confirmed := must(w.revoke(w.origins[0], false, "ann")); slices.Contains(confirmed.Unreached, w.edges[1].name) {
+		w.failf("a drained node was named")
 	}
 }

@@ -31,6 +31,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
+- [`revoke` names a node that was drained while a voter was down](voter-misses-a-drain.md)
 
 ## Partly fixed
 
@@ -90,8 +91,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
-- [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
-- [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
@@ -102,6 +101,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A feed's stall of over 2 s made the gateway kill a healthy ffmpeg](stalled-feed-kills-ffmpeg.md)
+- [A thick SRT feed with a long latency overflowed its buffer](srt-buffer-too-small-for-its-latency.md)
+- [A stream that had signed off paged if its origin stopped before the next scrape](sign-off-dies-with-its-origin.md)
 - [An origin that took long to copy the histories never sent a webhook again](slow-copy-taken-for-a-pause.md)
 - [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
 - [A browser froze a second time after an encoder's stall](second-freeze-after-a-stall.md)
@@ -592,3 +594,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
 - [A deleted recording is called unavailable once a packager has left](deleted-recording-called-unavailable.md)
 - [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
+- [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)

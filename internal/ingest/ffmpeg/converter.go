@@ -13,6 +13,8 @@ const (
 	// That is more than any decoder holds back.
 	maxDelay    = 2 * time.Second
 	heldPackets = 24
+	// catchUpTime is the least that it has from the last of those. They come all at once after a stall of the feed.
+	catchUpTime = maxDelay / 2
 	// maxVideoStart takes the place of maxDelay until a child's first picture. With intra refresh, that takes a whole period of the refresh.
 	maxVideoStart = 15 * time.Second
 	// maxGap is the longest gap in a track that a child is asked to bridge. It would fill a longer one with a burst of stale silence.
@@ -49,6 +51,7 @@ type probe struct {
 	pts       time.Duration
 	sentAt    time.Time
 	followers int
+	pushedAt  time.Time // when enough had followed to push it out
 }
 
 // NewConverter returns a converter that calls emit with each packet that ffmpeg makes. Each output has a goroutine of its own for that.
@@ -107,13 +110,16 @@ func (c *Converter) supervise(now time.Time, next feed.Packet) {
 		return
 	default:
 	}
-	switch c.probe.followers++; {
+	if c.probe.followers++; c.probe.followers == heldPackets {
+		c.probe.pushedAt = now
+	}
+	switch {
 	case len(c.child.queue) == queuePackets:
 		c.fail(now, errBehind)
 	case time.Duration(c.child.reached.Load()) >= c.probe.pts:
 		c.probe = probe{pts: next.PTS, sentAt: now}
 	case c.job.video != "" && !c.child.yielded.Load() && len(c.child.queue) <= heldPackets && now.Sub(c.startedAt) < maxVideoStart:
-	case c.probe.followers > heldPackets && now.Sub(c.probe.sentAt) > maxDelay:
+	case c.probe.followers > heldPackets && now.Sub(c.probe.sentAt) > maxDelay && now.Sub(c.probe.pushedAt) > catchUpTime:
 		c.fail(now, errBehind)
 	}
 }

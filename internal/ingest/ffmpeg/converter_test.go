@@ -185,3 +185,20 @@ func TestPicturesSkippedAfterEachKeyframeCostAtMostOneChild(t *testing.T) {
 		}
 	}
 }
+
+func TestAChildHasTimeForTheBacklogOfAStalledFeed(t *testing.T) {
+	for _, stall := range []time.Duration{2200 * time.Millisecond, 4900 * time.Millisecond} {
+		converter, began := NewConverter("", Job{}, nil, slog.New(slog.DiscardHandler)), time.Now()
+		exited := make(chan struct{})
+		converter.child = &child{kill: func() { close(exited) }, exited: exited}
+		converter.probe = probe{pts: time.Second, sentAt: began}
+		for packet := range 200 {
+			if converter.supervise(began.Add(stall), feed.Packet{}); converter.child == nil {
+				t.Fatalf("packet %d after a stall of %v ends the child", packet, stall)
+			}
+		}
+		if converter.supervise(began.Add(stall+maxDelay), feed.Packet{}); converter.child != nil {
+			t.Error("a child that hangs is kept")
+		}
+	}
+}

@@ -21,8 +21,12 @@ import (
 	"spillway.example/spillway/internal/ingest/mpegts"
 )
 
-// arrivalPoll is well below the silence after which an encoder gives way to another.
-const arrivalPoll = 50 * time.Millisecond
+const (
+	// arrivalPoll is well below the silence after which an encoder gives way to another.
+	arrivalPoll = 50 * time.Millisecond
+	// bufferPackets must hold a feed for its whole latency. It is 6 s of feed.MaxMbit in full packets, and takes memory only as it fills.
+	bufferPackets = 6 * feed.MaxMbit * 1_000_000 / 8 / (7 * 188)
+)
 
 // rejections are the handshake's codes for our reasons. SRT carries no text.
 var rejections = map[signal.Reason]gosrt.RejectionReason{
@@ -50,6 +54,8 @@ func Listen(address, passphrase string, latency time.Duration) (*Listener, error
 	}
 	config := gosrt.DefaultConfig()
 	config.ReceiverLatency, config.ListenerControl = latency, exclusive
+	config.FC, config.ReceiverBufferSize = bufferPackets, bufferPackets*config.MSS
+	config.UDPReceiveBufferSize = gosrt.DEFAULT_RCVBUF_PACKETS * config.MSS // it would otherwise grow with that buffer
 	l := &Listener{passphrase: passphrase}
 	config.Logger = handshakeLog{gosrt.NewLogger(nil), l}
 	listener, err := gosrt.Listen("srt", address, config)

@@ -141,3 +141,12 @@ func TestAFrameOfTwoMegabytesFitsTheQueue(t *testing.T) {
 		t.Errorf("only %d of %d packets were kept", kept/size, packets)
 	}
 }
+
+func TestTheBufferHoldsTheLongestLatencyAtTheHighestBitrate(t *testing.T) {
+	accepted, _, _ := connect(t, 0) // a caller may ask for more
+	var stats gosrt.Statistics
+	accepted.(*call).conn.Stats(&stats)
+	if packets := stats.Instantaneous.PktRecvBufSize; packets*7*188*8 < 5*feed.MaxMbit*1e6 {
+		t.Errorf("it holds only %d packets", packets)
+	}
+}
