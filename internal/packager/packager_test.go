@@ -61,28 +61,37 @@ func (fedTree) Listed() []wire.Listing                            { return nil }
 func (fedTree) RequestKeyframe(media.StreamID, media.TrackID)     {}
 func (fedTree) Fetch([]media.StreamID, func(media.StreamID) bool) {}
 
-// joinLive returns the playlist that a player gets 17 s into a stream whose keyframes are 10 s apart, and whose timeline is a minute ahead.
-func joinLive(t *testing.T, began time.Time, query string, header http.Header) hlstest.Playlist {
+// joinLive returns the playlist that a player gets at some age of a stream whose keyframes are 10 s apart, and whose timeline is a minute ahead.
+func joinLive(t *testing.T, began time.Time, age time.Duration, query string, header http.Header) (playlist hlstest.Playlist) {
 	t.Helper()
 	p := &Packager{tree: fedTree{}, streams: map[media.StreamID]*stream{}, keys: keys{ring: testkit.Must(secret.Parse(secret.Generate()))}}
 	id, start := media.StreamID{Broadcast: "cup", Stream: "game"}, media.Position(began.Unix()+60)*media.Second
 	sender := hlstest.Sender{Publication: media.Publication{Name: 1}, FrameRate: 25, Group: 10 * time.Second, Height: 90}
-	for _, frame := range sender.Frames(start, start+17*media.Second) {
-		p.add(id, frame, began.Add((frame.Position - start).Duration()))
-	}
 	get := func(address string) string {
-		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/"+address, nil)
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/"+address, nil)
 		r.Header = header
 		testkit.Must(0, p.ServePlaylist(w, r, frontdoor.PlaylistRequest{Stream: id, Name: r.URL.Path[1:], Query: r.URL.Query()}))
 		return w.Body.String()
 	}
-	return hlstest.Parse(get(regexp.MustCompile(`video0.*`).FindString(get("index.m3u8" + query))))
+	synctest.Test(t, func(*testing.T) {
+		go func() {
+			time.Sleep(age)
+			playlist = hlstest.Parse(get(regexp.MustCompile(`video0.*`).FindString(get("index.m3u8" + query))))
+		}()
+		sentFrom := time.Now()
+		for _, frame := range sender.Frames(start, start+20*media.Second) {
+			elapsed := (frame.Position - start).Duration()
+			time.Sleep(time.Until(sentFrom.Add(elapsed)))
+			p.add(id, frame, began.Add(elapsed))
+		}
+	})
+	return playlist
 }
 
 func TestALiveIndexCorrectsTheDatesOfATimelineThatIsAhead(t *testing.T) {
 	began := time.Unix(1_800_000_000, 0)
 	for query, want := range map[string]time.Duration{"": 0, "?continuous=1": time.Minute} {
-		if ahead := joinLive(t, began, query, nil).Segments[0].Time.Sub(began); ahead != want {
+		if ahead := joinLive(t, began, 17*time.Second, query, nil).Segments[0].Time.Sub(began); ahead != want {
 			t.Errorf("with %q, the dates are %v ahead", query, ahead)
 		}
 	}
@@ -90,7 +99,7 @@ func TestALiveIndexCorrectsTheDatesOfATimelineThatIsAhead(t *testing.T) {
 
 func TestOnlyChromiumsOwnPlayerStaysBehindForAKeyframe(t *testing.T) {
 	count := func(header http.Header) int {
-		return len(joinLive(t, time.Unix(1_800_000_000, 0), "", header).Segments)
+		return len(joinLive(t, time.Unix(1_800_000_000, 0), 17*time.Second, "", header).Segments)
 	}
 	newest := count(nil)
 	for element, behind := range map[string]bool{"video": true, "empty": false} {
@@ -100,5 +109,12 @@ func TestOnlyChromiumsOwnPlayerStaysBehindForAKeyframe(t *testing.T) {
 		if chromium := count(header); other != newest || chromium < newest != behind {
 			t.Errorf("for %q, Chromium gets %d segments and another browser %d, of %d", element, chromium, other, newest)
 		}
+	}
+}
+
+func TestChromiumsOwnPlayerGetsThreeWholeSegmentsOfANewStream(t *testing.T) {
+	header := http.Header{"Sec-Fetch-Dest": {"video"}, "Sec-Ch-Ua-Mobile": {"?0"}}
+	if segments := joinLive(t, time.Unix(1_800_000_000, 0), time.Second, "", header).Segments; len(segments) < 3 || segments[2].URI == "" {
+		t.Errorf("its first playlist has %+v", segments)
 	}
 }

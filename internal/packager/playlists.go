@@ -27,6 +27,9 @@ const (
 	lineage = "lineage"
 	// behind is the parameter that has a live playlist leave out that many of the newest segments.
 	behind = "behind"
+	// early is the parameter that holds a live playlist back while it is too short for Chromium's own player, which would give up for good.
+	// It gives the second of the timeline until which that applies.
+	early = "early"
 	// ahead is the parameter that takes that many seconds off a live playlist's dates. The index fixes it, since packagers' clocks differ and their playlists must not.
 	ahead = "ahead"
 
@@ -130,8 +133,12 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	}
 	shifts := url.Values{}
 	s.read(func(state *hls.Stream) {
-		if segments := state.BehindForKeyframe(); segments > 0 && forChromium {
+		segments := state.BehindForKeyframe()
+		if forChromium && segments > 0 {
 			shifts.Set(behind, strconv.Itoa(segments))
+		}
+		if forChromium && !state.HasEnoughForChromium(segments) {
+			shifts.Set(early, strconv.FormatInt(hls.Time(state.Newest()).Add(maxWait).Unix(), 10))
 		}
 		if seconds := state.SecondsAhead(); seconds != 0 && request.Query.Get(continuous) != "1" {
 			shifts.Set(ahead, strconv.Itoa(seconds))
@@ -214,6 +221,11 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	id := request.Query.Get(lineage)
 	if id == "" {
 		return nil, signal.Refuse(signal.BadRequest, "lineage= is missing; take this playlist's address from index.m3u8")
+	}
+	if until, err := strconv.ParseInt(request.Query.Get(early), 10, 64); err == nil {
+		s.await(ctx, func(state *hls.Stream) bool {
+			return state.HasEnoughForChromium(segmentsBehind) || hls.Time(state.Newest()).Unix() >= until
+		})
 	}
 	var playlist hls.Playlist
 	var progress hls.Progress

@@ -91,6 +91,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
+- [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
+- [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
+- [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
+- [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
+- [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
+- [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)

@@ -14,14 +14,21 @@ func (s *Stream) AddAAC(encoder string, sample cmaf.Sample) {
 	if s.unsupported != nil || t.cutter != nil && sample.Position <= t.newest {
 		return
 	}
-	if t.publication != s.publication.Name && s.firstPicture > t.newest && sample.Position-s.firstPicture <= maxSilence {
-		for _, silence := range cmaf.AACInit.Silence(s.firstPicture, sample.Position) {
+	silentFrom, afterLoss := sample.Position, false
+	if t.publication != s.publication.Name && s.firstPicture > t.newest {
+		silentFrom = s.firstPicture
+	} else if t.cutter != nil && sample.Position > t.cutter.held.End()+maxAACJitter {
+		// A hole is a loss only if Opus has had one. Otherwise the sender or the encoder has paused.
+		if afterLoss = s.tracks[Opus].runFrom > t.newest; !afterLoss {
+			silentFrom = t.cutter.held.End()
+		}
+	}
+	if sample.Position-silentFrom <= maxSilence {
+		for _, silence := range cmaf.AACInit.Silence(silentFrom, sample.Position) {
 			t.add(s.publication, encoder, silence, false)
 		}
-		t.add(s.publication, encoder, sample, false)
-		return
 	}
-	t.add(s.publication, encoder, sample, t.cutter != nil && sample.Position > t.cutter.held.End()+maxAACJitter)
+	t.add(s.publication, encoder, sample, afterLoss)
 }
 
 // videoHasBegunSlot reports whether the lowest layer that runs has begun a slot's segment by a position. Without video it has.

@@ -27,6 +27,16 @@ func (s *Stream) BehindForKeyframe() int {
 	return 0
 }
 
+// HasEnoughForChromium reports whether playlists that stay some segments behind have as many as that player needs to begin, or will get no more.
+func (s *Stream) HasEnoughForChromium(behind int) bool {
+	for _, t := range s.running() {
+		if s.Live() && len(s.windowOf(t.rendition, s.Lineage(t.rendition)).behind(behind).listed()) <= nativeStart {
+			return false
+		}
+	}
+	return true
+}
+
 // behind leaves out the newest segments, as far as the rest can be played.
 func (w window) behind(segments int) window {
 	for ; segments > 0 && len(w) > 0 && w[:len(w)-1].playable(); segments-- {

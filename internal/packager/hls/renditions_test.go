@@ -160,3 +160,22 @@ func TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAPauseOfTheSenderTakesNothingOffThePlaylistOfAAC(t *testing.T) {
+	for _, back := range []float64{12.6, 14, 17} {
+		p, frames := newPackager(""), sent(1, time.Second/5, 0, 22)
+		paused := func(at media.Position) bool {
+			seconds := (at - noon).Duration().Seconds()
+			return seconds >= 10 && seconds < back
+		}
+		aac := slices.DeleteFunc(cmaf.AACInit.Silence(noon, noon+30*media.Second), func(s cmaf.Sample) bool { return paused(s.Position) })
+		for _, frame := range slices.DeleteFunc(frames, func(f *media.Frame) bool { return paused(f.Position) }) {
+			for p.Add(frame); aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
+				p.AddAAC("encoder", aac[0])
+			}
+		}
+		if got, want := len(p.tracks[AAC].window), len(p.tracks[Opus].window); got != want {
+			t.Errorf("after a pause until %v s, AAC has %d segments and Opus %d", back, got, want)
+		}
+	}
+}

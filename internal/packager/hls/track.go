@@ -23,10 +23,11 @@ type track struct {
 	publication media.PublicationName // of its latest run
 	ended       media.PublicationName // the latest that is known to have ended at its origin
 
-	window window
-	cutter *cutter        // nil between two runs
-	newest media.Position // of its latest sample
-	keyAt  media.Position // of its latest keyframe
+	window  window
+	cutter  *cutter        // nil between two runs
+	newest  media.Position // of its latest sample
+	runFrom media.Position // of its latest run's first sample
+	keyAt   media.Position // of its latest keyframe
 	// interval is the time between its last two samples. It has not stood still since steadyFrom.
 	interval, steadyFrom media.Position
 	// skippedTo is the position of the latest frame that it could not take, while it waits for a keyframe. Otherwise it is zero.
@@ -77,6 +78,7 @@ func (t *track) begin(publication media.Publication, source string, first cmaf.S
 		t.window, afterLoss = nil, true
 	}
 	previous := t.newest
+	t.runFrom = first.Position
 	t.cutter = &cutter{
 		rendition: t.rendition, publication: publication, prefix: t.rendition.String() + "-" + source,
 		opened: func(segment *Segment) { t.open(segment, previous) }, closed: t.closed, mayCut: t.mayCut,

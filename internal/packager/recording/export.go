@@ -97,10 +97,14 @@ func (r *Recording) OnDisk() (rest *Recording, missing []string) {
 	for rendition, playlist := range r.playlists {
 		segments := playlist.segments
 		gone := make([]bool, len(segments))
-		for i, s := range segments {
-			gone[i] = r.absent[s.name]
-		}
 		live, expiring := !playlist.ended, playlist.expired.segments > 0
+		mayLack := len(segments) // at the end, and where a packager has gone on from such a copy
+		for i, s := range slices.Backward(segments) {
+			if gone[i] = r.absent[s.name] && (live || mayLack > 0); !gone[i] {
+				mayLack = 0
+			}
+			mayLack = max(mayLack-1, s.lacked)
+		}
 		if !live && !slices.Contains(gone, false) {
 			kept[rendition] = segments
 			continue

@@ -46,5 +46,6 @@ func (s *stored) scan(fields string) (whole bool) {
 	scanNumber(f, "idle=", &s.idle)
 	scanNumber(f, "ahead=", &s.ahead)
 	scanBool(f, "late=", &s.late)
+	scanNumber(f, "lacked=", &s.lacked)
 	return whole
 }

@@ -43,6 +43,7 @@ type folder struct {
 	takes     []stored                  // the segment of each take whose frames reach furthest, in the takes' order
 	reached   map[source]media.Position // the end of what is stored of each; nil if the playlists must be read
 	indexed   bool                      // the index names every playlist
+	mixed     bool                      // a playlist of another recording has come in, and the takes have yet to be numbered again
 
 	inits      [hls.Renditions]*cmaf.Init // of each rendition's latest segment
 	recent     [hls.Renditions][]stored   // the last segments that the playlists have named
@@ -62,6 +63,8 @@ type playlistEnd struct {
 	file fs.FileInfo // as it was last read or written; nil if it does not exist
 	size int64
 	last stored
+	// lacking is how many of its last entries had no file when it was read.
+	lacking int
 }
 
 func folderOf(dir string, id media.StreamID) string {
@@ -96,6 +99,8 @@ func (f *folder) refresh() (err error) {
 	f.playlists, f.takes, f.reached, f.indexed = found, nil, map[source]media.Position{}, false
 	if err = f.load(); err != nil {
 		f.reached = nil
+	} else if f.mixed {
+		return f.renumber()
 	}
 	return err
 }
@@ -120,7 +125,11 @@ func (f *folder) load() error {
 		for _, s := range playlist.segments {
 			f.note(r, s)
 			names[s.name] = true
+			if f.playlists[r].lacking++; !whole.absent[s.name] {
+				f.playlists[r].lacking = 0
+			}
 		}
+		f.mixed = f.mixed || f.isStranger(r, f.playlists[r].last)
 		for _, s := range f.recent[r] {
 			if !names[s.name] {
 				unlisted = append(unlisted, entry{s, r})
@@ -145,9 +154,7 @@ func (f *folder) load() error {
 	}
 	for r := range hls.Renditions {
 		f.recent[r] = slices.Clone(lastOf(listed[r]))
-		for i := len(listed[r]) - 1; i >= 0 && whole.absent[listed[r][i].name]; i-- {
-			f.unrestored++
-		}
+		f.unrestored += f.playlists[r].lacking
 		if last := f.playlists[r].last; whole.absent[last.name] {
 			f.reached[source{r, last.publication}]++ // no segment may continue the run, or depend on it
 		}
@@ -241,7 +248,7 @@ func (f *folder) createFiles(segment *hls.Segment) error {
 func (f *folder) list(r hls.Rendition, s stored) error {
 	end := &f.playlists[r]
 	if end.file == nil {
-		if err := f.beginPlaylist(r); err != nil {
+		if err := f.replacePlaylist(r, playlistHeader()); err != nil {
 			return err
 		}
 	}
@@ -250,29 +257,29 @@ func (f *folder) list(r hls.Rendition, s stored) error {
 			return cmp.Or(err, errChanged)
 		}
 	}
+	s.lacked = end.lacking
 	text := s.text(end.last)
 	if err := f.extend(r, text); err != nil {
 		return err
 	}
-	end.size += int64(len(text))
+	end.size, end.lacking = end.size+int64(len(text)), 0
 	f.note(r, s)
 	return nil
 }
 
-// beginPlaylist makes a playlist without segments. It never replaces one.
-func (f *folder) beginPlaylist(r hls.Rendition) error {
-	header := playlistHeader()
-	written, err := f.writeScratch(header)
+// replacePlaylist writes a playlist anew, unless another program has made or changed it since it was read.
+func (f *folder) replacePlaylist(r hls.Rendition, text []byte) error {
+	written, err := f.writeScratch(text)
 	if err != nil {
 		return err
 	}
-	if file, err := f.stat(r.Playlist()); file != nil || err != nil {
+	if file, err := f.stat(r.Playlist()); err != nil || !isUnchanged(f.playlists[r].file, file) {
 		return cmp.Or(err, errChanged)
 	}
 	if err := f.nameScratch(r.Playlist(), written); err != nil {
 		return err
 	}
-	f.playlists[r], f.indexed = playlistEnd{file: written, size: int64(len(header))}, false
+	f.playlists[r], f.indexed = playlistEnd{file: written, size: int64(len(text))}, false
 	return nil
 }
 

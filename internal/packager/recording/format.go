@@ -47,6 +47,7 @@ type stored struct {
 	independent bool
 	idle, ahead media.Position // as in hls.Segment
 	late        bool           // see folder.comesLate
+	lacked      int            // how many entries directly before it had no file when it was stored
 	made        string         // the kind, if a replay or an export makes it and does not take a file as it is
 }
 
@@ -77,9 +78,12 @@ func playlistHeader() []byte {
 
 // text returns the lines that add the segment to a playlist. The previous segment is zero for the first.
 func (s stored) text(previous stored) []byte {
-	text := fmt.Appendf(nil, segmentTag+segmentFields+timingFields+"\n", s.take, s.publication, s.start, s.end, s.bytes, s.independent, s.idle, s.ahead, s.late)
+	text := fmt.Appendf(nil, segmentTag+segmentFields+timingFields, s.take, s.publication, s.start, s.end, s.bytes, s.independent, s.idle, s.ahead, s.late)
+	if s.lacked > 0 {
+		text = fmt.Appendf(text, ",lacked=%d", s.lacked)
+	}
 	entry := hls.Entry{Name: s.name, Init: s.init, Start: s.start - s.ahead, Length: s.end - s.start, Discontinuity: previous.name != "" && !s.follows(previous)}
-	return entry.Append(text, previous.init, ownName)
+	return entry.Append(append(text, '\n'), previous.init, ownName)
 }
 
 // storedPlaylist is what a rendition's file says.
@@ -91,6 +95,21 @@ type storedPlaylist struct {
 	// A playlist that does not exist has the size zero.
 	size  int64
 	lines int // up to there
+}
+
+// text returns the playlist's whole file.
+func (p storedPlaylist) text(ended bool) []byte {
+	text, previous := playlistHeader(), stored{}
+	if p.expired != (expired{}) {
+		text = p.expired.header()
+	}
+	for _, s := range p.segments {
+		text, previous = append(text, s.text(previous)...), s
+	}
+	if ended {
+		text = append(text, hls.EndTag...)
+	}
+	return text
 }
 
 // extendedBy returns the playlist with the entries of a text that begins at its size. It may append to the segments in place.

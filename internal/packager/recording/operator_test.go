@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -157,5 +158,59 @@ func TestARecorderThatStartedOnAReadOnlyDiskMissesIt(t *testing.T) {
 	shell(t, `umount -l "$0"`, dir)
 	if err, hidden := recorder.dir.claim(), testkit.Must(os.ReadDir(dir)); err == nil || len(hidden) > 0 {
 		t.Errorf("the bare mount point has %v, and the claim says %v", hidden, err)
+	}
+}
+
+func TestABackupThatIsCopiedIntoALiveFolderKeepsEveryTakeApartAndInOrder(t *testing.T) {
+	sender := func(ordinal int64, from, to float64) []*media.Frame {
+		return slices.Concat(trackOf(ordinal, 0, from, to), trackOf(ordinal, media.Audio, from, to))
+	}
+	backup, old := t.TempDir(), packaged(sender(1, 100, 106), sender(2, 108, 114))
+	record(t, backup, old)
+	files := testkit.Must(os.ReadDir(folderOf(backup, game)))
+	for seed := range uint64(24) {
+		random, dir, orderly := rand.New(rand.NewPCG(seed, 0)), t.TempDir(), t.TempDir()
+		ordinal, from := []int64{2, 3, 3}[seed%3], []float64{160, 160, 0}[seed%3] // the same sender, another, and one on an earlier timeline
+		live := packaged(sender(ordinal, from, from+40), trackOf(ordinal, 1, from, from+40))
+		record(t, orderly, slices.Concat(old, live))
+		f := testkit.Must(openFolder(dir, game, noSync))
+		store := func(count int) {
+			for ; count > 0; count, live = count-1, live[1:] {
+				testkit.Must(0, f.store(live[0]))
+			}
+		}
+		store(6)
+		for _, playlists := range []bool{false, true} {
+			for _, i := range random.Perm(len(files)) {
+				if name := files[i].Name(); strings.HasSuffix(name, ".m3u8") == playlists {
+					testkit.Must(0, os.WriteFile(filepath.Join(f.path, name), testkit.Must(os.ReadFile(filepath.Join(folderOf(backup, game), name))), 0o600))
+					store(random.IntN(3) * int(seed%2))
+				}
+			}
+		}
+		store(len(live))
+		if got, want := testkit.Must(Read(dir, game)), testkit.Must(Read(orderly, game)); !bytes.Equal(fragmentsOf(t, got), fragmentsOf(t, want)) {
+			t.Errorf("seed %d: the export has %v in %d takes, and not %v in %d", seed, got.Length(), len(got.takes), want.Length(), len(want.takes))
+		}
+	}
+}
+
+func TestAnEndedRecordingMayLackFilesInItsMiddleOnlyIfItWentOnWithoutThem(t *testing.T) {
+	for _, wentOnWithout := range []bool{false, true} {
+		dir, first := t.TempDir(), segmentsOf(1, 2*time.Second, 0, 10)
+		remove := func() {
+			for _, s := range first[6:] {
+				testkit.Must(0, os.RemoveAll(filepath.Join(folderOf(dir, game), s.Name)))
+			}
+		}
+		if record(t, dir, first); wentOnWithout {
+			remove()
+		}
+		record(t, dir, segmentsOf(2, 2*time.Second, 12, 20))
+		remove()
+		rest, _ := testkit.Must(Read(dir, game)).OnDisk()
+		if err := rest.Export(t.Context(), io.Discard, hls.Opus); (err == nil) != wentOnWithout {
+			t.Errorf("if it went on without them (%v), the export says %v", wentOnWithout, err)
+		}
 	}
 }

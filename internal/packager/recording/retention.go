@@ -205,14 +205,7 @@ func (f *folder) rewrite(kept *Recording, ended bool) (err error) {
 			err = errors.Join(err, f.remove(r.Playlist()))
 			continue
 		}
-		text, previous := playlist.expired.header(), stored{}
-		for _, s := range playlist.segments {
-			text, previous = append(text, s.text(previous)...), s
-		}
-		if ended {
-			text = append(text, hls.EndTag...)
-		}
-		err = errors.Join(err, f.replace(r.Playlist(), text))
+		err = errors.Join(err, f.replace(r.Playlist(), playlist.text(ended)))
 	}
 	f.indexed = false
 	return errors.Join(err, f.syncPath(f.path))
