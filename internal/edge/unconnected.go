@@ -91,7 +91,7 @@ func (v *viewer) arrivalLimit(played bool) int {
 	decided, seated := e.control.decided(), e.roster.seated()
 	limit := min(e.limit(played), decided.Movers.For(seated, v.demand.price()).Viewers)
 	if !played {
-		limit = min(limit, decided.Newcomers.For(seated, v.demand.price()).Viewers)
+		limit = min(limit, decided.RoomFor(false, seated, v.demand.price()).Viewers)
 	}
 	return limit
 }

@@ -211,3 +211,23 @@ func TestAProvisionalViewerWaitsForAReservationToLapseOrBeUsed(t *testing.T) {
 		}
 	})
 }
+
+func TestOffersWithoutASeatConnectOnlyAsFarAsThePathIsProven(t *testing.T) {
+	r, _ := newStillRig(t, 100)
+	var offered []*viewer
+	for range 80 {
+		offered = append(offered, r.grantProvisionally())
+	}
+	earlier := overload.Viewer{Since: mono.Start, Playing: true, Timed: true}
+	for steps := range earlier.Demand {
+		earlier.Demand[steps] = overload.Rate{Bits: 1e6, Packets: 100}
+	}
+	d := new(overload.Controller).Step(mono.Start.Add(time.Minute), &overload.Sample{Span: overload.Interval, Shards: make([]overload.Shard, 1), Viewers: []overload.Viewer{earlier}})
+	r.control.decision.Store(&d)
+	for _, v := range offered {
+		v.arrive(mono.Now())
+	}
+	if seated := r.roster.len(); seated != 50 {
+		t.Errorf("%d were seated on a path of which nothing is known", seated)
+	}
+}

@@ -62,9 +62,9 @@ took 1.6 s at the doors, was granted at that edge, and failed only after the 3 s
 `wasFullUnmeasured` was wrong to miss seats between samples, but is now a little looser than it need be: it also counts a viewer whose last session there has lapsed or been shed. That applies only as viewers leave or the run ends.
 `medley` and `selective-medley` excuse `measuring` in a failover, which f187c207 did not check. Their usual seeds passed once without that excuse. It stays, because about one seed in 800 shows the bug, and any change moves the seeds.
 
-## What is left, by cause
+## The rest, by cause
 
-At 537d7b58, 14 of the first 2,000 seeds fail, none of them among the 170 that must pass. No fix has been tried for these.
+At 537d7b58, 14 of the first 2,000 seeds fail, none of them among the 170 that must pass.
 
 | Seeds | Seen | What the traces show |
 |---|---|---|
@@ -72,3 +72,28 @@ At 537d7b58, 14 of the first 2,000 seeds fail, none of them among the 170 that m
 | 882, 922, 1170, 1578, 1904 | A failover is refused as `queued` or `busy` beside room | The viewer first asks 1.7 to 2.9 s after its picture stopped, is refused, and stays away for 1.1 to 2.3 s more. 1904 was not read |
 | 367, 1071 | `full` on a stated path after an edge's death | In 367 the path is about 40% used. The cause was not traced |
 | 945 | A newcomer's picture comes after 3.1 s | Its client says `packet-loss` in time, which this schedule does not take as a reason |
+
+Two schedules now make the first two rows common, so that a fix can be measured: `edge-fails-in-a-rush` and `edge-heals-in-a-rush`.
+
+| Cause | Fix | Failing seeds |
+|---|---|---|
+| A mover went first only in its own door's line. Newcomers at other doors took the edge's credit, and their debt kept it waiting | A mover may overdraw by four joins for each door, unless the path is only estimated (`placement/credit.go`) | `edge-fails-in-a-rush`: about half, then 0 of 100 |
+| The Go client took an offer's time in line for a long path | The door states that time in `Spillway-Held`, and it lengthens the wait only up to 1 s. The player's wait is a fixed 1 s, so it never had this mistake | `edge-heals-in-a-rush`: 38 of 60, then 27 |
+| After a failed session, a newcomer's next offer could wait for 1.6 s again | It waits for 0.3 s | 27, then 25 |
+| Offers that had lapsed in a cut connected together, past the bound on growth over an unproven path | They are held to that bound too (`arrivalLimit`) | 25, then 23. The viewers in them fell from 346 to 262 |
+
+The steps from 27 to 23 are within the noise of 60 seeds. Those two fixes were kept because traces showed their causes.
+
+**Tried.** An overdraft of two joins left 36 failing seeds of 120, and letting eight movers wait at each door, in place of two, left 31 of 100.
+Keeping the bound on growth for 20 s after an edge had lost its viewers gained nothing (29 of 60 against 27, and 21 against 23), and was taken out.
+A mover stays away for at least 2 s after `measuring`. Giving it a turn from 0.5 s was taken out too: in `collapse-movers`, 48 seated viewers a seed then froze, against about 20.
+
+**Cost.** Newcomers make up for the overdraft, so they wait longer just after a failure. A newcomer whose first session failed may be refused where a longer wait would have seated it.
+
+**Open.** An edge that heals under a flood still overflows a path that it does not know, which is the remaining third of `edge-heals-in-a-rush`.
+A mover can still hear `measuring` beside room.
+The two causes of `full` on a stated path are traced, and have no fix. Earlier viewers' top layers are promised before a keyframe lets them rise.
+And while a neighbour is paused, an edge's calls to other nodes grow from about 120 to 320 segments a second. At 600 bytes each, that is charged as 40% of a path of 4 Mbit/s.
+
+**Tests.** `edge-fails-in-a-rush`, `TestMoversAtOneDoorGoBeforeTheCrowdsAtOthers`, `TestHowLongAnOfferIsHeld`, `TestTimeInLineIsNotTakenForALongPath` and `TestOffersWithoutASeatConnectOnlyAsFarAsThePathIsProven`.
+The expected failure now runs `edge-heals-in-a-rush`.

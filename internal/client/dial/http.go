@@ -59,6 +59,8 @@ type Grant struct {
 	MinBitrate int
 	// Stagger is how much longer than others a viewer should bear its edge's silence, so that they do not all move at once.
 	Stagger time.Duration
+	// Held is how long the offer was at the door, if that was long.
+	Held time.Duration
 }
 
 // The reasons that a viewer gives by itself.
@@ -111,9 +113,7 @@ func (s Signaller) Post(ctx context.Context, endpoint, offer string) (*Grant, er
 		Doors:  links(response.header, "alternate"),
 	}
 	grant.MinBitrate, _ = strconv.Atoi(response.header.Get("Spillway-Min-Bitrate")) // zero if there is none
-	if ms, err := strconv.ParseUint(response.header.Get("Spillway-Stagger"), 10, 16); err == nil {
-		grant.Stagger = time.Duration(ms) * time.Millisecond
-	}
+	grant.Stagger, grant.Held = response.milliseconds("Spillway-Stagger"), response.milliseconds("Spillway-Held")
 	if notLive := response.header.Get("Spillway-Not-Live"); notLive != "" {
 		grant.NotLive = strings.Split(notLive, ",")
 	}
@@ -146,6 +146,15 @@ type response struct {
 	from   *url.URL // after any redirects
 	header http.Header
 	body   []byte
+}
+
+// milliseconds returns the time in a header, or zero if it has none.
+func (r response) milliseconds(header string) time.Duration {
+	ms, err := strconv.ParseUint(r.header.Get(header), 10, 16)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(ms) * time.Millisecond
 }
 
 func (s Signaller) do(ctx context.Context, method, target, contentType, body string) (response, error) {

@@ -313,7 +313,7 @@ func (s *session) deadline() mono.Time {
 		case s.viewer.config.Options.Browser && answered:
 			silence = browserSilence
 		case !s.viewer.config.Options.Browser && !answered:
-			silence = firstAnswer + min(answerTrips*s.offerTook, longestTrips)
+			silence = s.firstSilence()
 		}
 		return min(s.peer.Heard().Add(silence<<min(max(s.viewer.stumbles-1, 0), maxStumbles)), s.granted.Add(handshakeLimit))
 	case s.edge == "":
@@ -322,6 +322,13 @@ func (s *session) deadline() mono.Time {
 		// Answered checks do not count: an edge that has lost its feed goes on answering them.
 		return max(s.played, s.beaten).Add(s.watchdog.Silence())
 	}
+}
+
+// firstSilence returns how long the edge has for its very first answer. The time for which the door
+// held the offer says nothing of the path, so it lengthens the wait only up to connectSilence.
+func (s *session) firstSilence() time.Duration {
+	after := func(took time.Duration) time.Duration { return firstAnswer + min(answerTrips*took, longestTrips) }
+	return max(after(s.offerTook-s.grant.Held), min(after(s.offerTook), connectSilence))
 }
 
 // noteDrain takes the cursor that a draining edge puts on a stream's picture and sound. A picture that has not begun has none.

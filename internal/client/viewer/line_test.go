@@ -76,3 +76,26 @@ func TestABusyDoorBehindTheOnlyAddressEndsNoViewerWhoseFirstOfferIsInLine(t *tes
 		}
 	})
 }
+
+func TestTimeInLineIsNotTakenForALongPath(t *testing.T) {
+	const took = 1500 * time.Millisecond
+	for held, wait := range map[time.Duration]time.Duration{took: connectSilence, 0: firstAnswer + longestTrips} {
+		inWorld(t, func(w *world) {
+			w.viewer.driver = holdsTheFirst{w, took}
+			w.door = func(string) (*dial.Grant, error) {
+				if len(w.requests) > 1 {
+					return nil, errors.New("connection reset")
+				}
+				grant := w.grant()
+				grant.Held, w.edges[0].dead = held, true
+				return grant, nil
+			}
+			if w.run(took + wait); len(w.left) != 0 {
+				t.Errorf("held for %v, it left the edge in under %v", held, wait)
+			}
+			if w.run(4 * oneWay); len(w.left) != 1 {
+				t.Errorf("held for %v, it waited for the edge for over %v", held, wait)
+			}
+		})
+	}
+}

@@ -18,6 +18,7 @@ type caller struct {
 	holder   signal.Holder
 	ticket   token.Ticket // of its last session; zero if it shows none that is good
 	played   bool         // it has had a picture, in that session or an earlier one
+	stumbled bool         // it says that it has had none
 	replaces string       // that session, if the viewer still has it and wants other streams
 	prefer   string       // an edge to ask first
 	returns  bool         // it says that it has waited for its turn
@@ -30,7 +31,7 @@ func (d *Door) identify(r *http.Request, query url.Values) (c caller, err error)
 	broadcast, now := r.PathValue("broadcast"), time.Now()
 	c.ticket = d.config.Tokens.ReadTicket(cmp.Or(query.Get("ticket"), query.Get("avoid")), broadcast, now).MigratedTo(query.Get("from"))
 	c.played, c.prefer = c.ticket.Edge != "" && query.Get("ticket") != "", query.Get("edge")
-	c.returns = query.Has("turn")
+	c.returns, c.stumbled = query.Has("turn"), c.ticket.Edge != "" && !c.played
 	if c.played && query.Get("replaces") != "" {
 		c.replaces, c.prefer = query.Get("replaces"), c.ticket.Edge
 	}

@@ -80,6 +80,9 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// notablyHeld is the time at a door from which a client is told of it, so that it does not take it for a long path.
+const notablyHeld = 150 * time.Millisecond
+
 // watch answers a WHEP offer. Whatever can refuse it by its head comes before its body is read.
 func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	broadcast := r.PathValue("broadcast")
@@ -140,6 +143,9 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Spillway-Ticket", next)
 	w.Header().Set("Spillway-Min-Bitrate", strconv.Itoa(reply.Grant.MinBitrate))
 	w.Header().Set("Spillway-Stagger", strconv.FormatInt(stagger(reply.Grant, d.neighbours()).Milliseconds(), 10))
+	if held := mono.Now().Sub(caller.came); held >= notablyHeld {
+		w.Header().Set("Spillway-Held", strconv.FormatInt(held.Milliseconds(), 10))
+	}
 	if len(reply.Grant.NotLive) > 0 {
 		w.Header().Set("Spillway-Not-Live", strings.Join(reply.Grant.NotLive, ","))
 	}
@@ -170,7 +176,7 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 		}
 		return placement.Offer{
 			Prefer: prefer, Homes: d.homes(request), Moved: request.Moved, Replaces: request.Replaces != "", AsksAgain: sdp.HasFlag(request.Offer, sdp.AsksAgain),
-			Returns: caller.returns, Came: caller.came, Subject: subject(request), Caller: caller.name, Ask: ask, Undo: d.abandon,
+			Returns: caller.returns, Stumbled: caller.stumbled, Came: caller.came, Subject: subject(request), Caller: caller.name, Ask: ask, Undo: d.abandon,
 		}
 	}
 	whole := d.fleeing(caller.left().Edges(), fleet.Edge, offer(d.allowed(d.known(caller.prefer, fleet.Edge)), request))

@@ -95,8 +95,8 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 		if r.prospect, r.occupancy = l.assess(now, candidate, offer); slices.Contains(offer.Doubts, candidate.Name) {
 			r.prospect = max(r.prospect, doubted)
 		}
-		if e := l.entries[candidate.Name]; e != nil && (!e.mayCall(now) || now < e.holds[offer.kind()].until(false)) {
-			if r.occupancy++; overdue && !e.mayCall(now) && e.answerFor(now, offer) != nil { // those with credit come first, however full
+		if e := l.entries[candidate.Name]; e != nil && (!e.mayCall(now, offer) || now < e.holds[offer.kind()].until(false)) {
+			if r.occupancy++; overdue && !e.mayCall(now, offer) && e.answerFor(now, offer) != nil { // those with credit come first, however full
 				r.prospect = max(r.prospect, spent)
 			}
 			if e.backlogged(now, offer) {

@@ -9,6 +9,9 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 )
 
+// Viewers who are failing over may be so many joins ahead of a door's share, and so long at most.
+const moverOverdraft, longestOverdraft = 4, 8 * time.Second
+
 var errNoCredit = signal.Refuse(signal.Busy, "the edges are taken up with offers that they must refuse")
 
 // offerKind groups the offers that an edge answers alike.
@@ -61,10 +64,19 @@ func (a *account) current(now mono.Time) signal.Credit {
 	return a.credit
 }
 
-// mayCall reports whether the door has credit for another call.
-func (a *account) mayCall(now mono.Time) bool {
+// mayCall reports whether the door has credit for an offer.
+func (a *account) mayCall(now mono.Time, offer *Offer) bool {
 	offers := a.current(now).Offers
-	return offers == 0 || now >= a.usableAt && a.underWay < offers
+	return offers == 0 || now >= a.usableBy(offer) && a.underWay < offers
+}
+
+// usableBy returns when the credit's pause ends for an offer. A viewer who is failing over may overdraw, unless the path is only estimated.
+// The debt lengthens every door's pause, so it goes before the newcomers at other doors too.
+func (a *account) usableBy(offer *Offer) mono.Time {
+	if !offer.Moved || a.credit.Shortfall == signal.Estimate {
+		return a.usableAt
+	}
+	return a.usableAt.Add(-time.Duration(min(moverOverdraft/a.credit.Rate, longestOverdraft.Seconds()) * float64(time.Second)))
 }
 
 // lacksRoom reports whether the node's last word was that it has no seat for the offer.

@@ -245,3 +245,28 @@ func TestAMoverGetsTheNextCreditOfASlowEdgeAheadOfACrowd(t *testing.T) {
 		crowd.Wait()
 	})
 }
+
+func TestMoversAtOneDoorGoBeforeTheCrowdsAtOthers(t *testing.T) {
+	const joins, lasts = 3, 10 * time.Second
+	paced(t, 1, joins, func(t *testing.T, f pacedFleet) {
+		var all sync.WaitGroup
+		var place func(Offer) *signal.Refusal
+		for range 6 {
+			door := f.door()
+			all.Go(func() { flood(10, lasts, func() { _ = door(Offer{}) }) })
+			place = door
+		}
+		time.Sleep(3 * time.Second)
+		for range moverOverdraft {
+			all.Go(func() {
+				if refusal := place(Offer{Moved: true}); refusal != nil {
+					t.Errorf("a mover got %v", refusal)
+				}
+			})
+		}
+		all.Wait()
+		if granted := f[0].granted.Load(); granted > joins*int64(lasts.Seconds())+15 {
+			t.Errorf("%d were admitted, so newcomers have not made up for the movers", granted)
+		}
+	})
+}

@@ -19,6 +19,8 @@ const (
 	creditWait = 200 * time.Millisecond
 	// waitingMovers viewers who are failing over wait on beyond that. More would bring a crowd of second copies.
 	waitingMovers = 2
+	// secondWait is how long a newcomer's offer may wait if its last session has just failed to connect.
+	secondWait = 300 * time.Millisecond
 	// longestLine is how many offers may wait for one edge, which is a quarter of the requests that a door has under way.
 	longestLine = 1024
 	// repeatDelay is how much later than others a caller's further offers try for room that has come free. So a flood at one door cannot take it all.
@@ -141,9 +143,9 @@ func (l *ledger) updateAccount(name string, change func(*entry)) {
 func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 	var ahead [offerKinds]int
 	var releasing [offerKinds]bool
-	next, left, mayCall, scarce := mono.Never, 0, e.mayCall(now), e.current(now).Scarce
+	next, left, scarce := mono.Never, 0, e.current(now).Scarce
 	e.waiters = slices.DeleteFunc(e.waiters, func(w *waiter) bool {
-		kind, deadline := w.offer.kind(), w.offer.deadline()
+		kind, deadline, mayCall := w.offer.kind(), w.offer.deadline(), e.mayCall(now, w.offer)
 		hold := &e.holds[kind]
 		heldUntil := hold.until(w.offer.repeat && now < deadline)
 		var known *signal.Refusal
@@ -165,7 +167,6 @@ func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 		// Scarce credit is not spent on hearing again that the node is full, since viewers who fail over may need it.
 		case mayCall && now >= heldUntil && (known == nil || !e.lacksRoom(w.offer)):
 			e.underWay, hold.tries = e.underWay+1, hold.tries-1
-			mayCall = e.mayCall(now)
 			w.turn <- nil
 		case known != nil && (!mayCall || now >= heldUntil):
 			w.turn <- known
@@ -177,7 +178,7 @@ func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 		case now >= deadline, left == longestLine:
 			w.turn <- errLineTooLong
 		default:
-			for _, at := range [...]mono.Time{w.creditBy, heldUntil, deadline, e.usableAt} {
+			for _, at := range [...]mono.Time{w.creditBy, heldUntil, deadline, e.usableBy(w.offer)} {
 				if at > now {
 					next = min(next, at)
 				}

@@ -94,6 +94,7 @@ func TestHowLongAnOfferIsHeld(t *testing.T) {
 		"until its deadline":                  {edges: 1, want: "busy", after: signal.LongestInLine},
 		"which counts from its arrival":       {edges: 1, age: time.Second, want: "busy", after: signal.LongestInLine - time.Second},
 		"for one try, if no place is left":    {edges: 1, ahead: 3, want: "busy", after: 70 * time.Millisecond},
+		"briefly, after a failed session":     {edges: 1, offer: Offer{Stumbled: true}, want: "busy", after: secondWait},
 		"not if another edge has room":        {edges: 2, want: "1"},
 		"a mover does not wait behind others": {edges: 1, ahead: 2, offer: Offer{Moved: true}, want: "0"},
 		"nor one that keeps its seat":         {edges: 1, ahead: 2, offer: Offer{Replaces: true, Prefer: "0"}, want: "0"},

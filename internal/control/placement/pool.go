@@ -86,6 +86,8 @@ type Offer struct {
 	Doubts []string // nodes that the client could not reach a moment before that
 	Abroad bool     // nodes in other zones come before those in the door's own
 	Moved  bool     // the client may use the seats that are kept for moved viewers
+	// Stumbled says that the client is a newcomer whose last session brought no picture.
+	Stumbled bool
 	// MayRetry says that the client's last try was some seconds ago, so those nodes may be reached again.
 	MayRetry bool
 	// Homes are the edges that have the audience which the viewer belongs to, and their substitutes. They have ranks, and no hints.
@@ -109,7 +111,13 @@ type Offer struct {
 }
 
 // deadline returns when the offer may wait in no line any more.
-func (o *Offer) deadline() mono.Time { return o.Came.Add(signal.LongestInLine) }
+// A newcomer who has just failed to reach an edge has spent most of the time in which it is owed a picture or a reason.
+func (o *Offer) deadline() mono.Time {
+	if o.Stumbled && !o.MayRetry {
+		return o.Came.Add(secondWait)
+	}
+	return o.Came.Add(signal.LongestInLine)
+}
 
 // Place returns the node that took the offer, or else a *signal.Refusal, which may be wrapped in an *OutOfReach.
 func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {

@@ -1,0 +1,33 @@
+package sim
+
+import "time"
+
+func init() {
+	schedules["edge-fails-in-a-rush"] = schedule{edgeFailsInARush, 12}
+	schedules["edge-heals-in-a-rush"] = schedule{edgeHealsInARush, 0}
+	knownIssues["a-rush-during-a-fault-is-misled"] = knownIssue{"edge-heals-in-a-rush", lateStart, 4, 40}
+	sideEffects["edge-heals-in-a-rush"] = longGap + "|" + refusedMove
+}
+
+// edgeFailsInARush stops an edge while a crowd takes all the joins that the other one can afford.
+func edgeFailsInARush(w *world) {
+	capacity := w.startRedundant(statedBits, 2)
+	w.seat(capacity, between(w, 0.4, 0.6))
+	crowd := w.arrive(between(w, 2, 3)*capacity, between(w, time.Second, 2*time.Second))
+	time.Sleep(between(w, 700*time.Millisecond, 1600*time.Millisecond))
+	w.pause(w.edges[0])
+	time.Sleep(between(w, 2*time.Second, 4*time.Second))
+	w.leave(crowd)
+	time.Sleep(5 * time.Second)
+}
+
+// edgeHealsInARush cuts an edge from its viewers as a crowd comes, and ends that while the crowd still asks.
+func edgeHealsInARush(w *world) {
+	capacity := w.startRedundant(oneOf(w, bits, packets), 2)
+	w.seat(capacity, between(w, 0.2, 0.4))
+	mend := w.cut(w.edges[0], oneOf(w, viewers, toViewers, fromViewers))
+	w.arrive(between(w, 2, 3)*capacity, between(w, time.Second, 2500*time.Millisecond))
+	time.Sleep(between(w, time.Second, 4*time.Second))
+	mend()
+	time.Sleep(4 * time.Second)
+}
