@@ -97,3 +97,25 @@ func TestAStreamsEndOnPurposeOutlastsARollingRestart(t *testing.T) {
 		}
 	})
 }
+
+func TestALostNodeIsStillShownAfterARollingRestart(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		first, lost := c.add("first", "origin"), c.add("lost", "edge")
+		lost.Close()
+		c.nodes = c.nodes[:1]
+		time.Sleep(time.Minute)
+		second := c.add("second", "origin")
+		<-first.Drain()
+		first.Close()
+		time.Sleep(time.Minute)
+		got := map[string]string{}
+		for _, n := range c.survey(second).Nodes {
+			got[n.Name] += string(n.State)
+		}
+		if got["lost"] != "unreachable" {
+			t.Errorf("the states are %v", got)
+		}
+	})
+}

@@ -104,9 +104,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
 - [The changelog's upgrade step closed the doors of the release before](upgrade-step-closes-old-doors.md)
 - [Origins forgot an ended stream after an hour, and sent wrong webhooks](webhooks-forget-after-an-hour.md)
+- [A post that was repeated with its key during a cut came twice](repeated-post-numbered-twice.md)
 
 ## Fixed
 
+- [A dead node left `status` in a rolling restart of the others](lost-node-leaves-the-status.md)
+- [A restart of the only origin brought an older message back as the latest](door-offers-an-old-message.md)
 - [A feed's stall of over 2 s made the gateway kill a healthy ffmpeg](stalled-feed-kills-ffmpeg.md)
 - [A thick SRT feed with a long latency overflowed its buffer](srt-buffer-too-small-for-its-latency.md)
 - [A stream that had signed off paged if its origin stopped before the next scrape](sign-off-dies-with-its-origin.md)

@@ -73,9 +73,13 @@ func (h *Hints) SharedMessages() (copies []Copy) {
 	return copies
 }
 
-// MessagesAfter returns a stream's hint, if that is above a serial number.
+// MessagesAfter returns a stream's hint, if that is above an origin's serial number.
+// It drops one that is below, which would otherwise become the latest again if that origin restarted.
 func (h *Hints) MessagesAfter(stream media.StreamID, serial uint64) []Aged {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.latest[stream].Serial < serial {
+		delete(h.latest, stream)
+	}
 	return Log{h.latest[stream].Entry}.After(serial).Export(mono.Now())
 }

@@ -37,3 +37,15 @@ func TestAHintIsOfferedFromWhenItsOriginFallsSilentUntilItsStreamIsLongOver(t *t
 		}
 	})
 }
+
+func TestAHintIsDroppedOnceAnOriginHasALaterMessage(t *testing.T) {
+	var hints Hints
+	stream := media.StreamID{Broadcast: "cup", Stream: "game"}
+	hints.MergeMessages(CopyOf(stream, Message{Serial: 1, Text: "1:0"}))
+	if hints.MessagesAfter(stream, 1); len(hints.MessagesAfter(stream, 0)) != 1 {
+		t.Error("the latest is not offered to an origin that has restarted")
+	}
+	if hints.MessagesAfter(stream, 2); len(hints.MessagesAfter(stream, 0)) > 0 {
+		t.Error("an older one is")
+	}
+}

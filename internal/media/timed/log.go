@@ -60,11 +60,19 @@ func (l Log) After(serial uint64) Log {
 // UpToRepeatOf returns the log as far as an earlier post of the message, or nil if viewers get none.
 func (l Log) UpToRepeatOf(message Message) Log {
 	for i, entry := range l {
-		if message.Key != 0 && entry.Key == message.Key && entry.Text == message.Text && !entry.Overtaken {
+		if message.repeats(entry.Message) && !entry.Overtaken {
 			return l[:i+1]
 		}
 	}
 	return nil
+}
+
+// original returns one of the log's messages as it was first taken. Origins that were apart may each have numbered a post.
+func (l Log) original(message Message) Message {
+	for at, _ := l.find(message.Serial); at > 0 && message.repeats(l[at-1].Message); at-- {
+		message = l[at-1].Message
+	}
+	return message
 }
 
 // Owed returns what viewers may lack if another sender takes over now: the newest messages, and the latest in any case.

@@ -30,6 +30,10 @@ type Message struct {
 	Key    uint64 `codec:",omitempty"` // the same for repeats of one post, or zero. Frames do not carry it
 }
 
+func (m Message) repeats(earlier Message) bool {
+	return m.Key != 0 && m.Key == earlier.Key && m.Text == earlier.Text
+}
+
 func (m Message) unit() []byte {
 	payload := fmt.Appendf([]byte(uuid), "%0*x%s", serialDigits, m.Serial, m.Text)
 	size := append(bytes.Repeat([]byte{0xff}, len(payload)/0xff), byte(len(payload)%0xff))

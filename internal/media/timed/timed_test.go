@@ -110,3 +110,16 @@ func FuzzSEI(f *testing.F) {
 		}
 	})
 }
+
+func TestAPostThatBothSidesOfASplitTookIsCarriedUnderOneNumber(t *testing.T) {
+	first, repeat, next := timed.Message{Serial: 4, Text: "1:0", Key: 9}, timed.Message{Serial: 7, Text: "1:0", Key: 9}, timed.Message{Serial: 8, Text: "1:0", Key: 10}
+	w := timed.NewWriter(first)
+	for _, key := range []bool{false, true} {
+		if got := write(&w, 0, key, first, repeat); len(got) == 0 || got[len(got)-1].Serial != first.Serial {
+			t.Errorf("a frame has %v", got)
+		}
+	}
+	if got := write(&w, 0, false, first, repeat, next); len(got) != 1 || got[0].Serial != next.Serial {
+		t.Errorf("another post of the same text gives %v", got)
+	}
+}

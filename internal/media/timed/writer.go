@@ -72,7 +72,7 @@ func (w *Writer) Write(frame *media.Frame, log Log, repeat int) {
 	}
 	var units [][]byte
 	for _, entry := range due[:min(len(due), room)] {
-		if units = append(units, entry.unit()); entry.Serial > l.written {
+		if units = append(units, log.original(entry.Message).unit()); entry.Serial > l.written {
 			l.written = entry.Serial
 			w.noteCarried(entry.Serial, frame.Position+frame.Slip+frame.Skew, log)
 		}

@@ -71,6 +71,11 @@ func (s *survey) view(fresh func() bool) status.Fleet {
 		s.gather(members, prompt, reports, reuse/2)
 	}
 	reports = append(reports, s.missed(known, reports)...)
+	for _, member := range known.Missed { // all who saw it go may have restarted since
+		if !member.Drained && !slices.ContainsFunc(reports, func(report status.Node) bool { return report.Name == member.Name }) {
+			reports = append(reports, silentReport(known, member, lostEarlier))
+		}
+	}
 	counting.Wait()
 	s.latest, s.doneAt = status.Sum(at, s.config.Name, reports), mono.Now()
 	s.latest.Broadcasts, s.latest.CountedBy = counted.Broadcasts, counted.CountedBy
@@ -78,7 +83,7 @@ func (s *survey) view(fresh func() bool) status.Fleet {
 }
 
 // missed returns reports for the members that were lost before this node started. Gossip tells a newcomer
-// only of the living, so the node that remembers the most is asked.
+// little more than their names, so the node that remembers the most is asked.
 func (s *survey) missed(known *fleet.View, reports []status.Node) []status.Node {
 	witness := slices.MaxFunc(reports, func(a, b status.Node) int { return cmp.Compare(a.Absent, b.Absent) })
 	if witness.Absent <= len(known.Absent) {
@@ -93,10 +98,12 @@ func (s *survey) missed(known *fleet.View, reports []status.Node) []status.Node 
 	})
 }
 
+const lostEarlier = "it was lost before the node that gathered this view had heard of it"
+
 // absentReports describes the members that gossip has given up.
 func absentReports(known *fleet.View) (reports []status.Node) {
 	for _, member := range known.Absent {
-		reports = append(reports, silentReport(known, member, "it was lost before the node that gathered this view had heard of it"))
+		reports = append(reports, silentReport(known, member, lostEarlier))
 	}
 	return reports
 }
