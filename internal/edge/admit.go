@@ -104,6 +104,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	}
 	e.register.Add(v.visit.Visit, v.session.ID())
 	e.reach.try(mono.Now())
+	e.newcomers.try(mono.Now())
 	return signal.Grant{
 		Session: v.session.ID(), Serial: v.entry.serial, Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive, Keyless: keyless,
 		Stagger: time.Duration(v.seating.number) * e.joins.MoverGap(), Fingerprint: offered.Remote.Fingerprint,

@@ -87,6 +87,7 @@ func (v *viewer) awaitsHeir() bool { return v.demand.connected.Load() && v.migra
 
 // drain has the viewer migrate, or else depart.
 func (v *viewer) drain(now mono.Time) {
+	v.followPartner(now)
 	if !v.planHandOver(now, backup.LowestLayers) && !v.awaitsBackup(now) {
 		v.departSoon(now)
 	}

@@ -85,6 +85,7 @@ type Edge struct {
 	joins         *admission.Queue
 	joinsWait     func(mono.Time) bool
 	reach         reach
+	newcomers     reach // counts only handshakes on UDP, so that no seated viewer can hide that they fail
 	reservations  reservations
 	serials       serials
 	replacing     sync.Mutex // guards the seats' sessions, and which viewer replaces which
@@ -161,7 +162,7 @@ func (e *Edge) Live(id media.StreamID) *cache.Publication {
 
 // Load returns the edge's occupancy.
 func (e *Edge) Load() signal.Load {
-	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.lastChoice(mono.Now())}
+	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.lastChoice(mono.Now()) || e.newcomers.lastChoice(mono.Now())}
 	decided := e.control.decided()
 	// The estimate of an edge with few viewers swings by the second, and a door would compare it with another's of a moment before.
 	// One whose path is half taken knows its room, and other edges hand viewers over by it.

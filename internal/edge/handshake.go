@@ -55,6 +55,7 @@ func (v *viewer) abortIfBypassed(now mono.Time) {
 	case heardFor < bypassedAfter:
 		v.session.CheckInHandshake()
 	default:
+		v.edge.newcomers.miss(now)
 		cover.Abort()
 		v.session.Close()
 	}

@@ -48,6 +48,7 @@ type migration struct {
 	drainedAt      mono.Time       // when a drain first found no backup for it
 	plan           handOverPlan
 	motive         backup.Motive // of the hand-over that is due
+	follows        bool          // see followPartner
 	lacking        bool          // the edge lacks one of its several streams
 	continuing     bool          // it was handed to this edge, and some stream has yet to find its last frame
 	awaitsKeys     bool          // it has come from another edge, and some stream has yet to begin
@@ -176,7 +177,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 	v.migration.ownedAt = now
 	if now.Sub(v.migration.checkedAt) >= interimCheckInterval {
 		v.migration.checkedAt, v.migration.lacking = now, len(v.streams) > 1 && v.lacksSome(now, starvedAfter)
-		if v.needsChecks() && now.Sub(max(conn.CheckAnswered(), v.migration.connectedAt)) > checkAfter {
+		if v.mayBeStranded(now) || v.needsChecks() && now.Sub(max(conn.CheckAnswered(), v.migration.connectedAt)) > checkAfter {
 			conn.Check()
 		}
 		v.serveInterim(now, conn)
@@ -210,7 +211,7 @@ func (v *viewer) waitsInVain(now mono.Time, conn *transport.Conn) bool {
 	return waited > longestVerdictWait || waited > longestLeaseWait+m.cover.VerdictTime() && !m.cover.MayGoBelow()
 }
 
-// failsViewer reports whether the edge has lost its feed, or reaches neither this viewer nor any other.
+// failsViewer reports whether the edge has lost its feed, or does not reach this viewer, and a backup might.
 // A viewer that gets nothing may still be heard, so only its acknowledgements count.
 func (v *viewer) failsViewer(now mono.Time) bool {
 	m, reach := &v.migration, &v.edge.reach
@@ -224,8 +225,10 @@ func (v *viewer) failsViewer(now mono.Time) bool {
 		m.unreached = true
 		reach.lose(now)
 	}
+	// The edge may have lost its way to only some viewers. Our own clients then move by themselves.
+	stranded := !v.client.overlaps && unreachedFor > unansweredAlone
 	// A stock client whose own link has come back answers a check long before it reports.
-	cutOff := unreachedFor > unansweredSilence && (neverHeard || reach.unconfirmedFor(now, unansweredDoubt)) &&
+	cutOff := unreachedFor > unansweredSilence && (neverHeard || stranded || reach.unconfirmedFor(now, unansweredDoubt)) &&
 		(v.client.overlaps || now.Sub(v.receiver.conn.CheckAnswered()) > unansweredSilence)
 	return (!v.fedWithin(now, starvedAfter) || cutOff) && !m.cover.Waking(now)
 }
@@ -239,6 +242,12 @@ func (v *viewer) owesAnswer(now mono.Time) bool {
 	}
 	conn := v.receiver.conn
 	return !v.client.overlaps && (l.feedbacks > 0 && owesFeedback || l.checks.first != 0 && !l.checks.ignored || v.needsChecks() && conn.Checking())
+}
+
+// mayBeStranded reports whether a stock client has acknowledged nothing for so long that only its answers to checks keep it at this edge.
+func (v *viewer) mayBeStranded(now mono.Time) bool {
+	m := &v.migration
+	return !v.client.overlaps && m.unreached && now.Sub(max(m.reachedAt, v.liveness.acknowledged)) > unansweredSilence && m.cover.HasPlaces()
 }
 
 // needsChecks reports whether only its answers to checks can show that a stock client hears the edge. It may be heard although it does not.

@@ -111,6 +111,16 @@ func (v *viewer) describeOverlap() backup.Overlap {
 	}
 }
 
+// followPartner lets a drain hand a stock client's session to a backup at which only its partner's seat is left for it.
+func (v *viewer) followPartner(now mono.Time) {
+	const partnerLeavesWithin = frameEndWait + loweringWait + handOverWithin
+	o, m := v.overlap.Load(), &v.migration
+	if o != nil && !m.follows && (o.endsAt != 0 || now.Sub(v.demand.came) < signal.LongestOverlap) && !v.canAskAgain(now) {
+		m.follows = true
+		m.cover.SharesSeat(o.partner, now.Add(partnerLeavesWithin))
+	}
+}
+
 // inheritOverlap goes on with that of a migrated session.
 func (v *viewer) inheritOverlap(m backup.Migration) {
 	if m.Overlap.EndsIn > 0 {

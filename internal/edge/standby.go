@@ -97,10 +97,27 @@ func (s standby) TakeOver(m backup.Migration) error {
 	return err
 }
 
+// room returns why the edge cannot take the session.
+func (s standby) room(m backup.Migration) error {
+	e := s.edge
+	switch {
+	case m.Promised && e.draining.Load(): // see backup.Service.Drain
+		return nil
+	case e.HoldsSeat(m.Overlap.Partner):
+		return e.outOfService(true)
+	}
+	return e.roomForMigration(e.priceWith(s.viewing.Request, len(s.viewing.Offer.Video), len(s.viewing.Offer.Audio)))
+}
+
+// HoldsSeat implements backup.Edge.
+func (e *Edge) HoldsSeat(session string) bool {
+	v := e.roster.find(session)
+	return v != nil && v.seating.seated.Load()
+}
+
 func (s standby) seat(m backup.Migration) error {
 	e := s.edge
-	awaited := m.Promised && e.draining.Load() // see backup.Service.Drain
-	if err := e.roomForMigration(e.priceWith(s.viewing.Request, len(s.viewing.Offer.Video), len(s.viewing.Offer.Audio))); err != nil && !awaited {
+	if err := s.room(m); err != nil {
 		return err
 	}
 	if !m.HandedOver || !m.Planned { // an owner paces a drain itself

@@ -58,7 +58,7 @@ func (e *Edge) Stats() Stats {
 			stats.Lowest = stats.Lowest.Plus(v.demand.sample().Demand[overload.Bottom]).Plus(overload.Rate{Packets: d.Heard})
 		}
 	})
-	stats.Unconnected = e.reach.missed(mono.Now())
+	stats.Unconnected = max(e.reach.missed(mono.Now()), e.newcomers.missed(mono.Now()))
 	stats.FirstFrameP50, stats.FirstFrameP99 = e.starts.percentiles(mono.Now())
 	for i := range e.shards {
 		shard := &e.shards[i]

@@ -86,6 +86,9 @@ func (v *viewer) connect(now mono.Time, conn *transport.Conn) bool {
 	if !v.arrive(now) {
 		return false
 	}
+	if !v.migration.inherited && !conn.OnTCP() {
+		v.edge.newcomers.confirm()
+	}
 	v.link = bwe.NewLink(now, rand.Uint64(), v.streams[0].video.Numbered())
 	v.link.Assume(v.migration.capacity)
 	v.link.AssumeUnmeasured(now, v.migration.unmeasured)

@@ -64,6 +64,29 @@ func replaceASession(t *testing.T, ended string, drains bool) {
 	}
 }
 
+func TestBothSessionsOfASeatMigrateToABackupsLastSeat(t *testing.T) {
+	for name, fail := range map[string]func(*Node){"drains": func(n *Node) { <-n.Drain() }, "dies": func(n *Node) { n.backups.Close() }} {
+		t.Run("the edge "+name, func(t *testing.T) {
+			t.Parallel()
+			virtual.Test(t, func(t *testing.T) {
+				f := newMigratingFleet(t, func(c *Config) { c.Seats = 1 })
+				f.web = &http.Client{Transport: stockOffers{http.DefaultTransport}}
+				<-f.edges[2].Drain()
+				viewerToken := f.token(token.Watch, "cup")
+				old := f.connect(viewerToken, dial.Options{}).Grant
+				granted := f.ask(viewerToken, "?ticket="+old.Ticket+"&replaces="+path.Base(old.Location), dial.Options{})
+				t.Cleanup(testkit.Must(granted.Connect(t.Context(), ample)).Abandon)
+				time.Sleep(2 * time.Second)
+				fail(f.edges[0])
+				time.Sleep(4 * time.Second)
+				if sessions, seats := f.edges[1].backups.Stats().TakenOver, f.edges[1].edge.Stats().Viewers; sessions != 2 || seats != 1 {
+					t.Errorf("the backup has taken %d sessions over, on %d seats", sessions, seats)
+				}
+			})
+		})
+	}
+}
+
 func TestAReplacementWhoseAnswerWasLostCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {

@@ -36,6 +36,7 @@ func init() {
 	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
 	schedules["migrate-most-nodes-fail"] = schedule{migrateMostNodesFail, 0}
 	schedules["a-fourth-crash-with-an-idle-line"] = schedule{aFourthCrashWithAnIdleLine, 3}
+	knownIssues["a-short-pause-costs-a-group"] = knownIssue{"migrate-fleet-pauses", `had no video from .* which is over [12]\.\d+s`, 56, 1500}
 	knownIssues["an-edge-fails-between-panels"] = knownIssue{"owner-fails-between-panels", `had no video`, 1, 300}
 	knownIssues["a-backup-fails-in-its-takeover"] = knownIssue{"backup-fails-in-its-takeover", `had no video`, 1, 3}
 	knownIssues["a-backup-fails-with-most-of-its-arbiters"] = knownIssue{"migrate-most-nodes-fail", `had no video`, 1, 3}

@@ -283,6 +283,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge keeps a migrated viewer who is heard, but cannot hear it](heard-viewer-cannot-hear.md)
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [An edge that began to drain lost a session that was on its way to it](heir-begins-to-drain.md)
+- [A backup refused a session whose partner held its last seat](shared-seat-refused-at-a-full-backup.md)
+- [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
 - [Backups kept a viewer's old address](backups-keep-an-old-address.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)

@@ -3,13 +3,11 @@
 State: open
 Found by: tests, with 200 seeds of each of 31 schedules at 0e2ffa88
 
-| Schedule | Seeds | Failure |
-|---|---|---|
-| `migrate-in-pairs` | 81, 101 | A gap of 1.7 s in the audio, where the limit is 1.2 s |
-| `migrate-fleet-pauses` | 56, 97 | A gap in the video that is about 0.1 s over its limit |
+**`migrate-fleet-pauses`** fails 2 seeds of 200. The whole fleet pauses for 0.7 or 0.9 s, and some viewers' video stands for 1.8 or 2 s. That is about 0.1 s over the schedule's limit, and within the 3 s that are promised.
 
-Any change can move them to other seeds. A later run of 150 seeds of each showed this.
+**Cause.** A frame early in its group was waiting at the edge when the pause began. On waking, it would have reached the viewer about a second late, so `Cursor.SkipStale` gave up the rest of the group.
+That is the rule which keeps a picture within 1 s of live, and migration has no part in it. No fix was tried, since sending the frame would trade this freeze for late pictures on every edge that falls behind.
 
-**`migrate-fleet-pauses`** still fails. In seed 97, the pause begins at a keyframe, the sender takes its origin for silent, and the picture stands until the next keyframe. It was traced no further, and has no expected failure.
+**Test.** `TestKnownIssues/a-short-pause-costs-a-group`.
 
-**`migrate-in-pairs`** passed all 150, for an unknown reason.
+**`migrate-in-pairs`** had a gap of 1.7 s in the audio in 2 seeds, where the limit is 1.2 s. It later passed 150, for an unknown reason. The failure of `migrate-rolling-restart` [is fixed](heir-begins-to-drain.md).

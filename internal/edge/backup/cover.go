@@ -189,15 +189,15 @@ func (c *Cover) JumpsAddUp() bool { return c.jumps >= lease.MaxJumps-1 }
 // ForgetJumps notes that the viewer has had packets since the last takeover on every SSRC that does not rest, so that the indexes can jump again.
 func (c *Cover) ForgetJumps(now mono.Time) {
 	c.jumps, c.upkeepAt = 0, min(c.upkeepAt, now.Add(upkeepInterval))
-	c.changeLineup(func(l *Lineup) { l.Failures = 0 })
+	c.changeLineup(func(l *lineup) { l.Failures = 0 })
 }
 
 // changeLineup has the Service make a change soon.
-func (c *Cover) changeLineup(change func(*Lineup)) {
+func (c *Cover) changeLineup(change func(*lineup)) {
 	if owned := c.owned(); owned != nil {
 		c.leases.service.tasks.Put(func() {
 			l := *owned.lineup.Load()
-			change(&l.Lineup)
+			change(&l)
 			owned.lineup.Store(&l)
 		})
 		c.leases.service.kick()

@@ -20,8 +20,10 @@ type fakeEdge struct{ Standby }
 func (fakeEdge) Condition() Condition {
 	return Condition{Willing: true, Serving: true, Room: 100, AtOnce: 100}
 }
-func (fakeEdge) Candidates() []transport.Candidate          { return make([]transport.Candidate, 1) }
-func (fakeEdge) TakeOver(Migration) error                   { time.Sleep(seatingTime); return nil }
+func (fakeEdge) Candidates() []transport.Candidate { return make([]transport.Candidate, 1) }
+func (fakeEdge) TakeOver(Migration) error          { time.Sleep(seatingTime); return nil }
+func (fakeEdge) HoldsSeat(string) bool             { return false }
+
 func (fakeEdge) KeepsUp(*Description, []time.Duration) bool { return true }
 func (fakeEdge) AnsweredAt() mono.Time                      { return mono.Now() }
 func (fakeEdge) Close()                                     {}

@@ -62,7 +62,12 @@ func (c *Cover) Stock() bool {
 }
 
 // MarkStock notes that the session's client may no longer be able to ask again.
-func (c *Cover) MarkStock() { c.changeLineup(func(l *Lineup) { l.Stock = true }) }
+func (c *Cover) MarkStock() { c.changeLineup(func(l *lineup) { l.Stock = true }) }
+
+// SharesSeat has the session proposed to full backups too for a while, since its partner may have taken the last seat there.
+func (c *Cover) SharesSeat(partner string, until mono.Time) {
+	c.changeLineup(func(l *lineup) { l.partner, l.sharesUntil = partner, until })
+}
 
 // Interim reports whether the edge serves the session only until the one that its client has selected is back. The client's
 // feedback and checks then go to that one's address. It also reports whether the session can now go to an edge at which it may stay.
@@ -121,7 +126,7 @@ func (l *leases) findHeir(now mono.Time, owned *session, lineup *lineup, motive 
 		if !lineup.takes(i) || motive == (Motive{Lacking: true}) && !lineup.mayStayAt(i) {
 			continue
 		}
-		terms := Proposal{Hold: HoldID{owned.description.Session, lineup.Places[i].Hold}, Lags: lags}
+		terms := Proposal{Hold: HoldID{owned.description.Session, lineup.Places[i].Hold}, Lags: lags, Partner: lineup.partner}
 		if verdict := l.search.ask(now, lineup, r, i, terms); verdict > best {
 			rank, place, best = r, i, verdict
 		}

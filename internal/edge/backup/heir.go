@@ -30,7 +30,7 @@ func (s *Service) judge(now mono.Time, proposals []Proposal, room int, verdicts 
 		if kept == nil {
 			kept = &promise{since: now}
 		}
-		if w == nil || w.paths == nil || !kept.hasSeat && room <= 0 {
+		if w == nil || w.paths == nil || !kept.hasSeat && room <= 0 && !s.edge.HoldsSeat(p.Partner) {
 			continue
 		}
 		s.promises[p.Hold], kept.until, verdicts[i] = kept, now.Add(promiseTime), s.verdict(now, w, p, kept)

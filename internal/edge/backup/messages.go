@@ -147,6 +147,7 @@ type Proposal struct {
 	// Lags are the ages of the newest frames of the session's streams at the owner. One that the owner does not have is negative.
 	Lags     []time.Duration `codec:",omitempty"`
 	SeatOnly bool            `codec:",omitempty"` // nobody serves the session, so there is no time to check its viewer
+	Partner  string          `codec:",omitempty"` // a session whose seat it may share
 }
 
 // Verdict answers a Proposal.

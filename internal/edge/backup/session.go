@@ -31,11 +31,15 @@ type lineup struct {
 	Lineup
 	peers []*peer   // in the order of the places; nil at the owner's
 	since mono.Time // when this edge got the session
+
+	// Until sharesUntil, a backup without room may yet take the session, on its partner's seat.
+	partner     string
+	sharesUntil mono.Time
 }
 
 // newSession returns the record of a session whose owner is this edge.
 func (s *Service) newSession(d *Description, of Lineup) *session {
-	l := &lineup{of, make([]*peer, len(of.Places)), mono.Now()}
+	l := &lineup{Lineup: of, peers: make([]*peer, len(of.Places)), since: mono.Now()}
 	for i, place := range of.Places {
 		if i != of.Owner {
 			l.peers[i] = s.peer(place.Node)
@@ -90,7 +94,7 @@ func (l *lineup) taker() (r lease.Rank, place int, ok bool) {
 }
 
 func (l *lineup) takes(place int) bool {
-	return l.mayReach(place) && l.peers[place].view.Load().serving && l.peers[place].room.Load() > 0
+	return l.mayReach(place) && l.peers[place].view.Load().serving && (l.peers[place].room.Load() > 0 || mono.Now() < l.sharesUntil)
 }
 
 // mayReach reports whether the edge at a place has a path to the viewer, or may have one that the owner has yet to hear of.

@@ -20,6 +20,8 @@ type Edge interface {
 	Candidates() []transport.Candidate
 	// KeepsUp reports whether the edge has a session's streams about as promptly as an owner with these lags.
 	KeepsUp(d *Description, lags []time.Duration) bool
+	// HoldsSeat reports whether a session has a seat at the edge.
+	HoldsSeat(session string) bool
 	// StandBy opens a standby for another edge's session.
 	StandBy(*Description, transport.StandbyWatcher) (Standby, error)
 }
