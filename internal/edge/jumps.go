@@ -58,6 +58,16 @@ func (s *stream) hasSound(now mono.Time) bool {
 
 func (s *stream) hasPicture() bool { return s.frames.Publication() != nil && !s.soundOnly() }
 
+// numbersRest reports whether no track can use a transport-wide number. Their jumps would add up too.
+func (v *viewer) numbersRest() bool {
+	for i := range v.streams {
+		if s := &v.streams[i]; !s.videoRests && s.video.Numbered() || s.sound != nil && !s.sound.rests && s.sound.track.Numbered() {
+			return false
+		}
+	}
+	return true
+}
+
 // wakeTracks wakes those that have something to carry. Call it before the Cover's step, which holds the session up until the backups know.
 func (v *viewer) wakeTracks(now mono.Time) {
 	for i := range v.streams {

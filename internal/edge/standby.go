@@ -202,7 +202,6 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	v.migration.renewed, v.migration.awaitsKeys = m.Renewed, true
 	v.playout.Inherit()
 	v.askForDelay(v.playout.Delay())
-	v.account.Continue(m.Numbered + jump(m))
 	for i, was := range m.Streams {
 		stream := &v.streams[i]
 		stream.wanted, stream.muted, stream.jumped, stream.inherited = was.Layer, was.Muted, !m.HandedOver, was.Timestamps
@@ -215,6 +214,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 			stream.sound.track.Continue(was.Audio, trackJump(m, was.AudioRests))
 		}
 	}
+	v.account.Continue(m.Numbered + trackJump(m, v.numbersRest()))
 	v.seating.played.Store(true)
 	v.demand.migrating.Store(true)
 	// Evening out ends the sessions of viewers that have moved before. A migration does not show that a client would come back.

@@ -12,6 +12,8 @@ A track that is muted or has no sender carries none. Any other session needed a 
 **Fix.** An edge puts an idle track to rest, and tells the backups. It uses no index of that track until they have confirmed that it is awake again, so a takeover need not make it jump. The send path still has one lease for the whole session.
 That, and the packets for the other SSRCs, now follow the second takeover, while the session is still covered.
 
+**A try that fell short.** At first the transport-wide numbers still jumped when every track rested. After six takeovers the viewer took them for old ones, and its feedback stopped. They now rest too.
+
 **Cost.** When a track wakes, its session waits for one round trip to the backups. Each stream has four extra packets after every second takeover, where it was every third.
 A backup of 0.7.0 makes a resting track jump all the same. That repeats no index, but after two such takeovers the viewer may not be able to decrypt that track.
 
