@@ -71,7 +71,7 @@ test('a replay opens the fuller of two recordings, and is unavailable while no p
 
   const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
   const hls = [cluster.node('packager-1').http, cluster.node('packager-2').http];
-  await page.route('**/streams/cup', (route) => route.fulfill({ json: { streams: ['game'], hls } })); // a door lists them in any order
+  await page.route('**/streams/cup*', (route) => route.fulfill({ json: { streams: ['game'], hls } })); // a door lists them in any order
   await says(page, 'Live');
   const [index] = await Promise.all([page.waitForRequest(/recording\.m3u8/), page.evaluate('player.replay()')]);
   assert.equal(new URL(index.url()).origin, hls[1]);
@@ -95,4 +95,18 @@ test('a replay obeys the settings of the sound, is no reconnection, and does not
   await page.evaluate('player.recording.video.volume = 0.25; player.goLive()');
   assert.deepEqual(await page.evaluate('[player.viewer.sound.muted, player.viewer.sound.volume]'), [true, 0.25]);
   assert.equal(await page.evaluate('player.close(); player.replay(5); !!player.recording'), false);
+});
+
+test('a replay opens while no edge answers', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1', `--record=${scratch()}`] });
+  const sender = await cluster.send([{ stream: 'game' }]);
+  const list = `${cluster.node('packager-1').http}/hls/cup/recordings?token=${cluster.token}`;
+  await until('8 s on disk', async () => (await (await fetch(list)).json()).seconds?.game >= 8, PATIENCE_MS);
+  await sender.stop();
+  await cluster.inflict('edge-1', 'paused');
+  const door = cluster.node('relay-1').http;
+  const headers = { Authorization: `Bearer ${cluster.token}` };
+  await until('the door to list nothing', async () => (await fetch(`${door}/streams/cup`, { headers })).status === 503, PATIENCE_MS);
+  const page = await openPage(t, `${door}/watch/cup#token=${cluster.token}&replay`);
+  await until('the recording to play', () => page.evaluate('window.player?.recording?.video.currentTime > 1'), PATIENCE_MS);
 });

@@ -50,7 +50,8 @@ type Tree interface {
 	// Doubt returns a refusal if a stream may be live although the packager has nothing of it.
 	Doubt(media.StreamID) error
 	RequestKeyframe(media.StreamID, media.TrackID)
-	// Listed and Fetch are as in cascade.Node.
+	// Subscribe, Listed and Fetch are as in cascade.Node.
+	Subscribe(media.StreamID)
 	Listed() []wire.Listing
 	Fetch(streams []media.StreamID, arrived func(media.StreamID) bool)
 }
@@ -199,6 +200,9 @@ func (p *Packager) End(id media.StreamID) {
 
 func (p *Packager) add(id media.StreamID, frame *media.Frame, atOrigin time.Time) {
 	s, known := p.streams[id]
+	if len(p.config.RecordOnly) > 0 && !p.receives(id) && p.records(id) {
+		p.tree.Subscribe(id) // at any moment the fleet may get so many streams that it drops those without a subscription
+	}
 	if !known {
 		s = newStream(func(segment *hls.Segment) {
 			if p.records(id) {

@@ -118,3 +118,23 @@ func TestChromiumsOwnPlayerGetsThreeWholeSegmentsOfANewStream(t *testing.T) {
 		t.Errorf("its first playlist has %+v", segments)
 	}
 }
+
+type subscribingTree struct {
+	fedTree
+	streams []media.StreamID
+}
+
+func (t *subscribingTree) Subscribe(id media.StreamID) { t.streams = append(t.streams, id) }
+
+func TestAPackagerSubscribesToAStreamThatItRecordsAtTheFirstFrame(t *testing.T) {
+	tree := new(subscribingTree)
+	p := &Packager{tree: tree, config: Config{RecordOnly: []string{"cup"}}, streams: map[media.StreamID]*stream{}}
+	p.recorder = testkit.Must(recording.Open(t.TempDir(), slog.New(slog.DiscardHandler)))
+	defer p.recorder.Close()
+	for _, broadcast := range []string{"cup", "other", "cup"} {
+		p.add(media.StreamID{Broadcast: broadcast}, &media.Frame{Codec: media.VP8}, time.Now())
+	}
+	if len(tree.streams) != 1 || tree.streams[0].Broadcast != "cup" {
+		t.Errorf("it has subscribed to %v", tree.streams)
+	}
+}

@@ -96,6 +96,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
 - [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
 - [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
+- [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)
+- [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)

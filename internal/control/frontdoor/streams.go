@@ -71,9 +71,11 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 	if err := checkNames(broadcast); err != nil {
 		return err
 	}
-	live, err := d.lineup.of(broadcast)
-	if err != nil {
-		return err
+	var live Listing
+	if query.Get("only") != "hls" { // a replay needs neither an edge nor an origin
+		if live, err = d.lineup.of(broadcast); err != nil {
+			return err
+		}
 	}
 	names := []string{}
 	for _, id := range live.Streams {

@@ -223,3 +223,22 @@ func TestALivePlaylistGivesTheTimeOfDayWhenTheTimelineIsAhead(t *testing.T) {
 		t.Errorf("its times are %v ahead", ahead)
 	}
 }
+
+func TestAStreamThatIsFetchedAgainHasLostFramesOnlyIfItSkipsSome(t *testing.T) {
+	for from, want := range map[float64]int{0: 0, 2: 2} {
+		p, frames, lost := newPackager(""), sent(1, 2*time.Second, 0, 6), 0
+		p.Lost = func(error) { lost++ }
+		for _, frame := range frames[:5] {
+			p.Add(frame)
+		}
+		p.End(mono.Start)
+		for _, frame := range frames {
+			if (frame.Position - noon).Duration().Seconds() >= from {
+				p.Add(frame)
+			}
+		}
+		if lost != want {
+			t.Errorf("fetched again from %v s, it counts %d losses", from, lost)
+		}
+	}
+}

@@ -48,8 +48,8 @@ func (t *track) add(publication media.Publication, source string, sample cmaf.Sa
 	case t.cutter != nil:
 		t.cutter.add(sample)
 	case sample.Key():
-		// Skipped frames have been counted, and AAC also begins again after a mere pause of the sender.
-		if t.publication == publication.Name && t.skippedTo == 0 && t.rendition != AAC {
+		// Skipped frames have been counted, and so has what AAC lacks. A stream that was fetched again may overlap what it had.
+		if t.publication == publication.Name && t.skippedTo == 0 && t.rendition != AAC && sample.Position > t.newest {
 			t.lost(ErrMissed)
 		}
 		t.begin(publication, source, sample, afterLoss || t.skippedTo != 0)

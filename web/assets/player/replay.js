@@ -114,7 +114,7 @@ export class Replay {
 
   /** Finds the recorded streams, and chooses one of them and its packager. */
   async #look() {
-    const servers = JSON.parse((await this.#doors.ask(`/streams/${this.#path}`)).body).hls ?? [];
+    const servers = JSON.parse((await this.#doors.ask(`/streams/${this.#path}?only=hls`)).body).hls ?? [];
     const recorders = await findRecorders(servers, `/hls/${this.#path}/recordings?token=${encodeURIComponent(this.#doors.bearer)}`);
     this.streams = [...new Set(recorders.flatMap(({ streams }) => streams))];
     if (!this.streams.includes(this.#stream)) [this.#stream] = this.streams;

@@ -1,0 +1,25 @@
+# A recorder drops a new stream as the fleet passes 8 streams
+
+Ids: desk-9
+State: fixed
+Found by: a model tester, on the operator's tools
+
+## How it showed
+
+A packager with `--record-only` counted lost frames in 4 of 9 such starts, although those recordings were whole.
+
+## The cause
+
+It subscribed up to a second after a stream's first frame, so the tree dropped the stream and fetched it again. Any second run of one publication counted as a loss.
+
+## The fix
+
+It subscribes at the first frame, which left 2 of 17 starts with a count. A run that overlaps the one before no longer counts. None of 27 starts then had one.
+
+## The cost
+
+The tree can still drop a stream before the subscription has reached the parents. Frames are lost, and counted, if a keyframe comes just then.
+
+## The test
+
+`TestAPackagerSubscribesToAStreamThatItRecordsAtTheFirstFrame` in `internal/packager`, and `TestAStreamThatIsFetchedAgainHasLostFramesOnlyIfItSkipsSome` in `internal/packager/hls`.
