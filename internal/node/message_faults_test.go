@@ -82,7 +82,15 @@ func newMessageFleet(t *testing.T) (c *cluster, doors []*Node, paths valves) {
 	c, paths = newCluster(t), valves{}
 	c.add("one", "origin", paths.to(c, "two"))
 	c.add("two", "origin", paths.to(c, "one"))
+	c.loseNotes()
 	return c, []*Node{c.add("a", "edge", paths.to(c, "one", "two")), c.add("b", "edge", paths.to(c, "one", "two"))}, paths
+}
+
+// loseNotes has the present nodes miss the datagrams that would get past a valve.
+func (c *cluster) loseNotes() {
+	for _, n := range c.nodes {
+		n.fleet.OnNote(func([]byte) {})
+	}
 }
 
 // sendGame starts a sender with a priority, and gives it time to go on air or to stand by.

@@ -11,15 +11,24 @@ import (
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
+func TestARepeatOfAPostAtAnOriginThatCanMakeNoCallComesOnce(t *testing.T) {
+	t.Parallel()
+	repeatAPostAfterACut(t, func(*cluster) {})
+}
+
 // See journal/bugs/repeated-post-numbered-twice.md.
 func TestARepeatOfAPostThatOnlyFramesCarriedComesOnce(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, `the viewer got \["goal" "goal"\]`) {
-		return
+	if !testkit.ExpectFailure(t, `the viewer got \["goal" "goal"\]`) {
+		repeatAPostAfterACut(t, (*cluster).loseNotes)
 	}
+}
+
+func repeatAPostAfterACut(t *testing.T, prepare func(*cluster)) {
 	virtual.Test(t, func(t *testing.T) {
 		c, paths := newCluster(t), valves{}
 		one, two := c.add("one", "origin", paths.to(c, "two")), c.add("two", "origin,edge", paths.to(c, "one"))
+		prepare(c)
 		c.sendGame(0, 2)
 		c.sendGame(1, 1)
 		stop := c.readMessages(two)

@@ -97,6 +97,7 @@ func (n *Node) messageTakers() []string {
 
 // shareMessages brings other nodes' timed messages up to the node's own, until it closes. It makes no call while there are none.
 func (n *Node) shareMessages() error {
+	n.fleet.OnNote(n.takeMessageNote)
 	copyMessagesCall.Handle(n.calls, func(_ context.Context, copies []timed.Copy) (latest []uint64, _ error) {
 		for _, theirs := range copies {
 			latest = append(latest, n.messages().MergeMessages(theirs))

@@ -10,11 +10,12 @@ Found by: a model tester of the core, which checked clients' records against the
 
 **Cause.** Each origin gives the post a serial number, and viewers tell repeats only by those numbers.
 
-**Fix.** A frame carries a message under the number of the entry before it in the log, if that has the same key and text. So once origins have compared their logs, the post has one number. Two of the three cases of the script now pass.
+**Fix.** A frame carries a message under the number of the entry before it in the log, if that has the same key and text. So once origins have compared their logs, the post has one number.
+An origin that hears nothing can make no call, since TCP needs acknowledgements. So a door whose calls to an origin fail also sends the message in a datagram of the gossip, up to twice, before it answers the post.
 
-**What remains.** An origin that can send frames but make no call passes the message to viewers alone. The next origin knows nothing of it, and delivers the repeat. A repeat also keeps its own number if another message lies between the two.
+**What remains.** If those datagrams are lost or blocked too, while frames get through, only viewers have the message. The next origin knows nothing of it, and delivers the repeat. A repeat also keeps its own number if another message lies between the two.
 The key would have to travel in the frames, which changes the SEI's documented form, or origins would have to hear of messages through the tree. Neither was built.
 
-**Cost.** None.
+**Cost.** Up to two datagrams to each origin for a post, while one does not answer. f187c207 ignores them.
 
-**Tests.** `TestAPostThatBothSidesOfASplitTookIsCarriedUnderOneNumber` in `timed`. `TestARepeatOfAPostThatOnlyFramesCarriedComesOnce` in `node` is expected to fail.
+**Tests.** `TestAPostThatBothSidesOfASplitTookIsCarriedUnderOneNumber` in `timed`, and `TestARepeatOfAPostAtAnOriginThatCanMakeNoCallComesOnce`. The other tests of cuts lose those datagrams, so that they stay as strict. `TestARepeatOfAPostThatOnlyFramesCarriedComesOnce` in `node` is expected to fail.

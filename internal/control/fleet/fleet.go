@@ -52,6 +52,7 @@ type Fleet struct {
 
 	electorate  electorate
 	revocations Rumour
+	takeNote    atomic.Pointer[func([]byte)]
 }
 
 // Join starts to gossip. It returns at once, and keeps trying the seeds for as long as it takes.

@@ -159,7 +159,6 @@ func (d delegate) NodeMeta(int) []byte {
 	return meta
 }
 
-func (delegate) NotifyMsg([]byte)                {}
 func (delegate) GetBroadcasts(int, int) [][]byte { return nil }
 
 func (d delegate) LocalState(bool) []byte {

@@ -46,7 +46,9 @@ type Config struct {
 	HasFleetsSecret func() bool // whether the node is known to have the secret that its fleet signs with
 	MayLackMembers  func() bool // whether nodes may be running that Members does not name
 	// Posted hears of each timed message that the door confirms, and how many origins have it.
-	Posted   func(stream media.StreamID, message timed.Message, origins int)
+	Posted func(stream media.StreamID, message timed.Message, origins int)
+	// Unspread hears of each that an origin has taken while calls to another fail, whether or not it is confirmed.
+	Unspread func(media.StreamID, timed.Message)
 	Packager Packager // nil unless the node is one
 	Log      *slog.Logger
 

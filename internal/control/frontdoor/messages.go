@@ -102,10 +102,17 @@ func (d *Door) postMessage(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	if err := post.spread(context.WithoutCancel(r.Context()), taken); err != nil {
+	message, others := taken.Messages[len(taken.Messages)-1].Message, len(post.origins)
+	if len(post.states) <= others {
+		d.config.Unspread(stream, message)
+	}
+	if err = post.spread(context.WithoutCancel(r.Context()), taken); post.copies < others {
+		d.config.Unspread(stream, message)
+	}
+	if err != nil {
 		return err
 	}
-	d.config.Posted(stream, taken.Messages[len(taken.Messages)-1].Message, post.copies+1)
+	d.config.Posted(stream, message, post.copies+1)
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
