@@ -85,7 +85,7 @@ type Edge struct {
 	joins         *admission.Queue
 	joinsWait     func(mono.Time) bool
 	reach         reach
-	newcomers     reach // counts only handshakes on UDP, so that no seated viewer can hide that they fail
+	newcomers     reach // only a handshake on UDP confirms it, so that no seated viewer can hide that others are lost
 	reservations  reservations
 	serials       serials
 	replacing     sync.Mutex // guards the seats' sessions, and which viewer replaces which

@@ -51,12 +51,16 @@ func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn, right back
 func (v *viewer) abortIfBypassed(now mono.Time) {
 	cover := &v.migration.cover
 	switch heardFor := cover.HeardElsewhereFor(now); {
-	case v.client.overlaps, heardFor == 0, v.session.AnsweredAt() != 0, v.session.Checked() && !v.edge.reach.seemsCutOff(now):
+	case v.client.overlaps, heardFor == 0, v.session.AnsweredAt() != 0:
 	case heardFor < bypassedAfter:
 		v.session.CheckInHandshake()
 	default:
-		v.edge.newcomers.miss(now)
-		cover.Abort()
-		v.session.Close()
+		if !v.migration.bypassed.Swap(true) {
+			v.edge.newcomers.miss(now)
+		}
+		if !v.session.Checked() || v.edge.reach.seemsCutOff(now) || v.edge.newcomers.seemsCutOff(now) {
+			cover.Abort()
+			v.session.Close()
+		}
 	}
 }

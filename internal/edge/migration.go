@@ -48,6 +48,7 @@ type migration struct {
 	drainedAt      mono.Time       // when a drain first found no backup for it
 	plan           handOverPlan
 	motive         backup.Motive // of the hand-over that is due
+	bypassed       atomic.Bool   // its handshake has been counted as one that the edge failed
 	follows        bool          // see followPartner
 	lacking        bool          // the edge lacks one of its several streams
 	continuing     bool          // it was handed to this edge, and some stream has yet to find its last frame
@@ -166,6 +167,9 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		}
 		return false
 	case right == backup.Quit, v.handOverDue(now, conn) && cover.HandOver(now, conn, v, v.migration.motive, v.lags(now)):
+		if v.migration.motive.Unsure { // a backup reaches the viewer, so its own link was not at fault
+			v.edge.newcomers.lose(now)
+		}
 		v.liveness.lost = true // so that its end is not counted against the edge's reach
 		v.visit.endsAs(audience.Migrated)
 		conn.Abandon()

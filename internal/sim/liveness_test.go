@@ -1,10 +1,7 @@
 package sim
 
 import (
-	"context"
-	"fmt"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
@@ -182,15 +179,12 @@ func newcomersMeetAnUnreachedEdge(w *world) {
 	time.Sleep(startWithin)
 	w.expect(crowd, 0, "had neither video nor an alert", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
 	w.expect(crowd, 0.25, "was sent to the edge", wasAborted)
-	warns := func() bool {
-		return strings.Contains(fmt.Sprint(must(w.operator(w.origins[0]).Fleet(context.Background())).Nodes), "never connected")
-	}
-	if !warns() {
+	if !w.warnsOfReach() {
 		w.failf("the operator is not warned")
 	}
 	heal()
 	time.Sleep(10 * time.Second)
-	if back, _ := w.seatStock(6, w.edges[1:]).split(w.edges[0]); len(back) == 0 || warns() {
+	if back, _ := w.seatStock(6, w.edges[1:]).split(w.edges[0]); len(back) == 0 || w.warnsOfReach() {
 		w.failf("the edge is not back in service")
 	}
 }
