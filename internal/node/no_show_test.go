@@ -317,3 +317,23 @@ func TestTheTicketOfAViewerThatNeverPlayedTakesNoMoversSeatAtAnEdgeWithALine(t *
 		}
 	})
 }
+
+func TestAnAnswerSaysHowLongItsOfferWasHeld(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("all", "origin,edge", func(c *Config) { c.Seats = 1 })
+		c.publish(n, "game", 0)
+		held := func() string {
+			return c.expect(c.offer(n, "/whep/cup/game"), http.StatusCreated, "").header.Get("Spillway-Held")
+		}
+		if prompt := held(); prompt != "" {
+			t.Errorf("a prompt answer says %q", prompt)
+		}
+		began := time.Now()
+		stated, _ := time.ParseDuration(held() + "ms")
+		if took := time.Since(began); stated < time.Second || (took-stated).Abs() > 20*time.Millisecond {
+			t.Errorf("an offer that waited %v for a seat to lapse was held for %v", took, stated)
+		}
+	})
+}

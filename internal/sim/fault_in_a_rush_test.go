@@ -5,7 +5,7 @@ import "time"
 func init() {
 	schedules["edge-fails-in-a-rush"] = schedule{edgeFailsInARush, 12}
 	schedules["edge-heals-in-a-rush"] = schedule{edgeHealsInARush, 0}
-	knownIssues["a-rush-during-a-fault-is-misled"] = knownIssue{"edge-heals-in-a-rush", lateStart, 4, 40}
+	knownIssues["an-edge-heals-under-a-flood"] = knownIssue{"edge-heals-in-a-rush", lateStart, 4, 40}
 	sideEffects["edge-heals-in-a-rush"] = longGap + "|" + refusedMove
 }
 

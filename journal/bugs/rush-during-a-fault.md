@@ -89,11 +89,13 @@ Keeping the bound on growth for 20 s after an edge had lost its viewers gained n
 A mover stays away for at least 2 s after `measuring`. Giving it a turn from 0.5 s was taken out too: in `collapse-movers`, 48 seated viewers a seed then froze, against about 20.
 
 **Cost.** Newcomers make up for the overdraft, so they wait longer just after a failure. A newcomer whose first session failed may be refused where a longer wait would have seated it.
+A provisional grant can now end at its handshake for the bound on growth, and its viewer asks again. That probably made one viewer late in seed 1377 of `medley`.
 
-**Open.** An edge that heals under a flood still overflows a path that it does not know, which is the remaining third of `edge-heals-in-a-rush`.
-A mover can still hear `measuring` beside room.
+**Open.** With these fixes, 5 of the first 2,000 seeds of `medley` fail. Seven more show only the excused `measuring` in a failover, where four did just before them.
+In one of the five, a crowd overfilled a processor. In another, a newcomer was given a turn of 6 s behind a crowd that had just vanished.
+An edge that heals under a flood still overflows a path that it does not know, which is the remaining third of `edge-heals-in-a-rush`.
 The two causes of `full` on a stated path are traced, and have no fix. Earlier viewers' top layers are promised before a keyframe lets them rise.
 And while a neighbour is paused, an edge's calls to other nodes grow from about 120 to 320 segments a second. At 600 bytes each, that is charged as 40% of a path of 4 Mbit/s.
 
 **Tests.** `edge-fails-in-a-rush`, `TestMoversAtOneDoorGoBeforeTheCrowdsAtOthers`, `TestHowLongAnOfferIsHeld`, `TestTimeInLineIsNotTakenForALongPath` and `TestOffersWithoutASeatConnectOnlyAsFarAsThePathIsProven`.
-The expected failure now runs `edge-heals-in-a-rush`.
+`TestAnAnswerSaysHowLongItsOfferWasHeld` in `node` covers the header. `TestKnownIssues/an-edge-heals-under-a-flood` is expected to fail.
