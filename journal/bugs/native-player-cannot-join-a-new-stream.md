@@ -1,12 +1,12 @@
 # Chromium's own player cannot join a new stream
 
-Ids: wire-4
+Ids: wire-4, spool-1, spool-2
 State: fixed
-Found by: a model tester, on clients and connectors
+Found by: a model tester, on clients and connectors, and one on recent fixes
 
 ## How it showed
 
-All 12 joins in a stream's first 4 s failed with `DEMUXER_ERROR_COULD_NOT_PARSE`, and none of 84 later ones.
+All 12 joins in a stream's first 4 s failed with `DEMUXER_ERROR_COULD_NOT_PARSE`, and none of 84 later ones. The same happened after a change of sender or a pause.
 
 ## The cause
 
@@ -15,11 +15,12 @@ That player evidently gives up on a live playlist with fewer than three whole se
 ## The fix
 
 Its index names playlists that wait until all renditions have three. The index itself comes as soon as before, and no other player waits.
+At first gaps and segments that were cut short counted too. Only those after the latest break now do. The wait also ended as the video began a segment, before AAC had, which put the sound 2 s late. It now lasts until both have.
 
 ## The cost
 
-That player begins about 6 s after the stream.
+That player begins about 6 s after the sender. If pictures are so far apart that there are always gaps, it waits 8 s in vain.
 
 ## The test
 
-`TestChromiumsOwnPlayerGetsThreeWholeSegmentsOfANewStream` in `internal/packager`.
+`TestChromiumsOwnPlayerGetsThreeWholeSegmentsOfANewStream` in `internal/packager`, and `TestABrowsersOwnPlayerBeginsAfterTheLatestBreak` and `TestABrowsersOwnPlayerBeginsInStepThoughTheSoundBeganFirst` in `internal/packager/hls`.

@@ -1,5 +1,7 @@
 package hls
 
+import "slices"
+
 // Chromium's own player begins a fixed number of segments before a live playlist's end, and fails if there is no keyframe.
 // So its index names playlists that stay as many segments behind the newest as it takes to put one there. That number
 // holds for as long as the player runs, so its playlists never go back, and a cache needs only a few copies of them.
@@ -19,7 +21,7 @@ func (s *Stream) BehindForKeyframe() int {
 	}
 	layer := s.running()[0].rendition
 	for behind := range MaxBehind + 1 {
-		listed := s.windowOf(layer, s.Lineage(layer)).behind(behind).listed()
+		listed := s.windowOf(layer, s.Lineage(layer)).sinceBreak().behind(behind).listed()
 		if len(listed) > 0 && listed[max(len(listed)-1-nativeStart, 0)].Independent {
 			return behind
 		}
@@ -27,14 +29,25 @@ func (s *Stream) BehindForKeyframe() int {
 	return 0
 }
 
-// HasEnoughForChromium reports whether playlists that stay some segments behind have as many as that player needs to begin, or will get no more.
+// HasEnoughForChromium reports whether playlists that stay some segments behind have as many in a row as that player needs to begin, or will get no more.
+// Those of video and AAC must also end with the same segment, or its sound is out of step.
 func (s *Stream) HasEnoughForChromium(behind int) bool {
 	for _, t := range s.running() {
-		if s.Live() && len(s.windowOf(t.rendition, s.Lineage(t.rendition)).behind(behind).listed()) <= nativeStart {
+		if s.Live() && len(s.windowOf(t.rendition, s.Lineage(t.rendition)).sinceBreak().behind(behind).listed()) <= nativeStart {
 			return false
 		}
 	}
-	return true
+	return s.MomentForAAC() || s.Revision()[s.running()[0].rendition].Number == s.Revision()[AAC].Number
+}
+
+// sinceBreak returns the segments after the latest gap or end of a run.
+func (w window) sinceBreak() window {
+	for i, segment := range slices.Backward(w) {
+		if segment.isGap() || segment.cutShort {
+			return w[i+1:]
+		}
+	}
+	return w
 }
 
 // behind leaves out the newest segments, as far as the rest can be played.

@@ -179,3 +179,37 @@ func TestAPauseOfTheSenderTakesNothingOffThePlaylistOfAAC(t *testing.T) {
 		}
 	}
 }
+
+func TestABrowsersOwnPlayerBeginsAfterTheLatestBreak(t *testing.T) {
+	for _, back := range []float64{10.6, 11.5, 15.5} {
+		p := newPackager("")
+		p.addAll(sent(1, 2*time.Second, 0, 10.5))
+		for _, frame := range sent(2, 2*time.Second, back, back+10) {
+			p.Add(frame)
+			age, behind := (frame.Position-noon).Duration().Seconds()-back, p.BehindForKeyframe()
+			if enough := p.HasEnoughForChromium(behind); behind != 0 || enough && age < 4 || !enough && age > 6.1 {
+				t.Fatalf("%.2f s after a break until %v s, it stays %d segments behind, and has enough: %v", age, back, behind, enough)
+			}
+		}
+	}
+}
+
+func TestABrowsersOwnPlayerBeginsInStepThoughTheSoundBeganFirst(t *testing.T) {
+	p, aac, ever := newPackager(""), cmaf.AACInit.Silence(noon, noon+20*media.Second), false
+	for _, frame := range sent(1, 2*time.Second, 0, 12) {
+		if frame.Track == media.Audio || frame.Position >= noon+2*media.Second {
+			p.Add(frame)
+		}
+		for ; aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
+			p.AddAAC("encoder", aac[0])
+		}
+		if newest := p.Revision(); p.HasEnoughForChromium(0) {
+			if ever = true; newest[0].Number != newest[AAC].Number {
+				t.Fatalf("a player would start at %v", newest)
+			}
+		}
+	}
+	if !ever {
+		t.Error("no player could start")
+	}
+}
