@@ -91,14 +91,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
-- [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
-- [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
-- [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
-- [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
-- [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
-- [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)
-- [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
-- [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
@@ -107,6 +99,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The changelog's upgrade step closed the doors of the release before](upgrade-step-closes-old-doors.md)
 - [Origins forgot an ended stream after an hour, and sent wrong webhooks](webhooks-forget-after-an-hour.md)
 - [A post that was repeated with its key during a cut came twice](repeated-post-numbered-twice.md)
+- [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
+- [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 
 ## Fixed
 
@@ -286,9 +280,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [An edge that began to drain lost a session that was on its way to it](heir-begins-to-drain.md)
 - [A backup refused a session whose partner held its last seat](shared-seat-refused-at-a-full-backup.md)
-- [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
 - [Backups kept a viewer's old address](backups-keep-an-old-address.md)
-- [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
 - [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [An edge that cannot measure a migrated viewer's link picks the wrong layer](heir-picks-the-wrong-layer.md)
@@ -606,5 +598,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A restart after a rotation stops a public fleet's live HLS players](restart-forgets-retired-keys.md)
 - [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
 - [A deleted recording is called unavailable once a packager has left](deleted-recording-called-unavailable.md)
-- [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
 - [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
+- [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
+- [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
+- [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
+- [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
+- [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)
+- [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)

@@ -15,3 +15,5 @@ For a player that starts meanwhile, the door lets the first of `game.es` and `ga
 **Cost.** The menu calls the first one "Original" until `game` is live. Only languages of two letters count, since `mic.1` and `room.mix` may belong to a broadcast of several audio streams. So may `es` and `fr` with nothing beside them. Those all play.
 
 **Tests.** "commentaries stay commentaries while their stream is away" in `web/test/lineup.test.js`. The test after it, and `TestACommentaryIsAudioAloneThatIsNamedForItsLanguage` in `internal/control/frontdoor`.
+
+**Review.** A model reviewer who did not write the change read the replacement of the player's expected failure. That mocked a reply which only a door of 0.7.0 now gives. The door's new rows and the player's new test meet at the same form of reply, and together are as strict.

@@ -15,3 +15,5 @@ Found by: a model tester of the clients and connectors
 **Cost.** A back end that wants the scores in a rerun must post them again.
 
 **Test.** `TestASendersCopiesOfTimedMessagesAreLeftOut` in `h264`.
+
+**Review.** A model reviewer who did not write the change read the move of `timed_test.go` to an external test package. Only names changed.

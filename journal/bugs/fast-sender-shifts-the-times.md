@@ -30,3 +30,5 @@ A recording's times follow the packager's clock where the two differ by over 2 s
 
 A model reviewer who did not write the change read a proposed replacement for the find's script, which judges the recording's dates and the export instead of the times in the media. It is a fair test of what is fixed. It does not look at live playlists, so it cannot close the find.
 The script as it stands still fails, since it takes the media's timestamps for the time of day.
+
+**Review.** A model reviewer who did not write the change read the new form of `TestALivePlaylistGivesTheTimeOfDayWhenTheTimelineIsAhead`, which was an expected failure. It applies the correction itself, so alone it proves less. With the test of the handler, which allows no error at all, it is as strict.

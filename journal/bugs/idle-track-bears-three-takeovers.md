@@ -21,3 +21,5 @@ A backup of 0.7.0 makes a resting track jump all the same. That repeats no index
 
 **Tests.** `a-fourth-crash-with-an-idle-line`, `migrate-while-muted`, `migrate-without-a-sender` and `migrate-a-fourth-time-soon` in `internal/sim` each failed 20 of 20 seeds without the fix, and pass 60 with it.
 `edges-fail-in-pairs` lost no session in 120 seeds.
+
+**Review.** A model reviewer who did not write the change read the changed schedules. Both expected failures became checks that must pass, with the same faults and limits.

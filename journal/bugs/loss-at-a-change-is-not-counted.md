@@ -24,4 +24,6 @@ The death of an origin whose stream nobody continues within 10 s now counts too.
 
 ## The test
 
-`TestARecorderCountsWhatItMissesAtTheEndOrStartOfAPublication` and `TestATakeoverIsNoLossOfTheRecorders` in `internal/node`. `TestARecorderCountsAStreamThatCameAndWentDuringACut` is there too.
+`TestARecorderCountsWhatItMissesAtTheEndOrStartOfAPublication` and `TestATakeoverIsNoLossOfTheRecorders` in `internal/node`. `TestARecorderCountsAStreamThatCameAndWentDuringACut` is there too. What remains has no expected failure.
+
+**Review.** A model reviewer who did not write the change read `TestARecorderCountsAStreamThatCameAndWentDuringACut`. It lost only its mark as an expected failure.

@@ -18,3 +18,6 @@ An address that names the moment of the join was not built. A cache would need a
 **What is open.** A cache may answer with a playlist from another moment than the index's. Chromium sends the headers by which it is recognised only over HTTPS and to the local machine. Groups of over 17 s do not fit the window.
 
 **Test.** `TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne` in `internal/packager/hls`.
+
+**Review.** A model reviewer who did not write the change read the four tests that this one replaced, none of which f187c207 had. It is stricter for groups of up to 17 s, with 4 s where they allowed 8, and sound in step.
+It had dropped the check that an index does not wait with groups of 20 s. That passes, and is back as `TestAnIndexDoesNotWaitForAKeyframeThatComesTooLate`. A run with such groups confirmed that the player then begins at no keyframe. What is open has no expected failure.

@@ -2,7 +2,7 @@
 
 Ids: book4-4
 
-State: fixed
+State: partly fixed
 Found by: a model tester who checked its record of clients against the promises
 
 **How it showed.** An edge lost UDP to its viewers while one watched over TCP, or lost its route to all but one. Twelve of 12 stock viewers were dark for good, and doors sent 18 of 30 newcomers to that edge.
@@ -22,3 +22,5 @@ Each newcomer who connects over UDP clears the count, so an edge that many can s
 
 **Test.** `migrate-from-an-edge-that-few-reach` in `internal/sim` failed 10 of 10 seeds without the fix, and passes 20 with it. `migrate-no-bad-viewer` shows that a viewer's own outage still moves nobody.
 `migrate-from-an-edge-that-few-hear` has the cut in one direction. In `viewers-own-outages-blame-no-edge`, 19 of an edge's 20 viewers vanish or lose their links for 2 to 5 s: nobody migrates, the edge still gets newcomers, and no warning is left.
+
+**Review.** A model reviewer who did not write the change read the change to `newcomersMeetAnUnreachedEdge`. Its check of the warning only moved into a helper.

@@ -29,3 +29,5 @@ A fleet of one node has no keeper. So an origin with a state directory stores it
 
 **Tests.** `TestAMessageThatOnlyADeadOriginHadIsStillTheLatest` and the tests named `...Outlasts...` in `internal/node/message_copies_test.go`, and `timed/hints_test.go`.
 `TestAMessageOutlastsTheOnlyNodeWithoutAStateDirectory` is expected to fail.
+
+**Review.** A model reviewer who did not write the change read the changed tests. Two expected failures must now pass as they stood. The one that remains is a new case.

@@ -11,3 +11,5 @@ That is the rule which keeps a picture within 1 s of live, and migration has no 
 **Test.** `TestKnownIssues/a-short-pause-costs-a-group`.
 
 **`migrate-in-pairs`** had a gap of 1.7 s in the audio in 2 seeds, where the limit is 1.2 s. It later passed 150, for an unknown reason. The failure of `migrate-rolling-restart` [is fixed](heir-begins-to-drain.md).
+
+**Review.** A model reviewer who did not write the change ran 200 seeds of `migrate-fleet-pauses` at f187c207. Seven fail in the same way, so the expected failure is no new one. The schedule's limit and the 20 seeds that must pass are unchanged.

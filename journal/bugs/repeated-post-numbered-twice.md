@@ -19,3 +19,5 @@ The key would have to travel in the frames, which changes the SEI's documented f
 **Cost.** Up to two datagrams to each origin for a post, while one does not answer. f187c207 ignores them.
 
 **Tests.** `TestAPostThatBothSidesOfASplitTookIsCarriedUnderOneNumber` in `timed`, and `TestARepeatOfAPostAtAnOriginThatCanMakeNoCallComesOnce`. The other tests of cuts lose those datagrams, so that they stay as strict. `TestARepeatOfAPostThatOnlyFramesCarriedComesOnce` in `node` is expected to fail.
+
+**Review.** A model reviewer who did not write the change ran the tests of `newMessageFleet` in their old form, which loses no datagrams. They pass. The new form stays, since it is the harder fault: a shut valve stops every copy of a message, as it did before the fix.

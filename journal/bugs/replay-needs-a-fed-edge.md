@@ -23,3 +23,5 @@ None.
 ## The test
 
 "a replay opens while no edge answers" in `e2e/browser/replay.test.js`.
+
+**Review.** A model reviewer who did not write the change read the change to the test of the fuller recording. Its mock now also matches the new query, and its checks are the same.

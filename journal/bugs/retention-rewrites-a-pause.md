@@ -18,3 +18,5 @@ A take can also go on for long without any video. When its last picture expired,
 **The cost.** A replay can begin up to 10 s later than the files on disk. `export` has them all.
 
 **Tests.** `TestRetentionChangesNoEntryWhicheverTracksPause`, `TestRetentionChangesNoEntryWhereTheAudioHasPaused` and `TestRetentionKeepsTheEntryAtWhichALayerReturnedOutOfStep`. `TestRetentionChangesNoEntryWhereATakeEndsLongAfterItsVideo` and `TestRetentionChangesNoEntryWhereTheLastTakeHasNoVideo`.
+
+**Review.** A model reviewer who did not write the change read the changed tests. `TestRetentionChangesNoEntryWhereATakeEndsLongAfterItsVideo` lost only its mark as an expected failure.

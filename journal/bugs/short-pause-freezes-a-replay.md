@@ -28,3 +28,5 @@ With keyframes 5 s apart, a pause of 2.5 s still froze the replay in both of two
 ## The test
 
 `TestAnotherLayerStandsInForAShortPause` in `internal/packager/recording`. `TestAnotherLayerStandsInForAShortPauseInALongGroup` is expected to fail.
+
+**Review.** A model reviewer who did not write the change read `TestAnotherLayerStandsInForAShortPause`. Its counting moved into a helper, with the same inputs and check.

@@ -25,3 +25,5 @@ and their numbers and timestamps do not also fit a new start. The video is then 
 
 **Tests.** `TestAStraySPSCostsOneGroupIfSetsAreSentOnce` and `TestNoPictureGoesOutWithTheSPSOfAFalseKeyframe` were seen to fail. `TestTheOldSPSDoesNotReturnAfterADamagedKeyframeThatChangedIt` holds the other history.
 `TestAStraySPSJustBeforeAKeyframeCostsOneGroup` is expected to fail. `FuzzOneBadPacket` does not excuse what remains for an SPS, so a run with `-fuzz` can still fail on it.
+
+**Review.** A model reviewer who did not write the change read the changed tests. `TestAStraySPSCostsOneGroupIfSetsAreSentOnce` has its old input and final checks, and must now pass. The expected failure is a new case, which f187c207 did not test.

@@ -1,6 +1,6 @@
 # A session that migrates just after it connects is missing from the broadcast's total
 
-State: fixed
+State: partly fixed
 
 Found by: [the outside check](../outside-check.md), and a model tester (history-12 of f187c207)
 
@@ -18,4 +18,6 @@ They keep the highest reading, so nothing is counted twice, even if the first ed
 
 **The limit that remains.** A session that ends with its edge, before any round, has no edge to report it. The metric `sessions_total` is each node's own, and does not change.
 
-**Tests.** `totals-count-a-young-session` and `totals-of-a-joining-crowd` in `internal/sim` pass 60 seeds each. The first was an expected failure before.
+**Tests.** `totals-count-a-young-session` and `totals-of-a-joining-crowd` in `internal/sim` pass 60 seeds each. The first was an expected failure before. What remains has no expected failure.
+
+**Review.** A model reviewer who did not write the change read the changed tests. The former expected failure is the same schedule, and must now pass. `TestTheLargestMessagesFitInACall` has a larger message under the same limit.

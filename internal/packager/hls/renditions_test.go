@@ -161,6 +161,22 @@ func TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne(t *testing.T) {
 	}
 }
 
+func TestAnIndexDoesNotWaitForAKeyframeThatComesTooLate(t *testing.T) {
+	p, frames := newPackager(""), sent(1, 20*time.Second, 1, 60)
+	aac, goodAt := cmaf.AACInit.Silence(frames[0].Position, noon+70*media.Second), frames[0].Position
+	for _, frame := range frames {
+		for p.Add(frame); aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
+			p.AddAAC("encoder", aac[0])
+		}
+		if wait := frame.Position - goodAt; wait > MaxSegmentLength {
+			t.Fatalf("an index would have to wait for %v", wait.Duration())
+		}
+		if len(p.Offers()) == 0 || p.MomentForAAC() {
+			goodAt = frame.Position
+		}
+	}
+}
+
 func TestAPauseOfTheSenderTakesNothingOffThePlaylistOfAAC(t *testing.T) {
 	for _, back := range []float64{12.6, 14, 17} {
 		p, frames := newPackager(""), sent(1, time.Second/5, 0, 22)
