@@ -12,6 +12,7 @@ func init() {
 	schedules["migrate-while-muted"] = schedule{migrateWhileMuted, 10}
 	schedules["migrate-without-a-sender"] = schedule{migrateWithoutASender, 6}
 	schedules["migrate-a-fourth-time-soon"] = schedule{migrateAFourthTimeSoon, 6}
+	addKnownIssue("four-crashes-without-a-picture", fourCrashesWithoutAPicture, `was not taken over`)
 }
 
 // migrateWhileMuted kills a muted viewer's edge more often than its audio's indexes could jump, and once more as the sound returns.
@@ -55,6 +56,15 @@ func migrateAFourthTimeSoon(w *world) {
 		time.Sleep(between(w, 600*time.Millisecond, 900*time.Millisecond))
 	}
 	w.await(crowd, resumeWithin, "no picture after a fourth crash")
+}
+
+// fourCrashesWithoutAPicture has a viewer wait for a keyframe through all of them. Its video then neither rests nor carries a packet.
+func fourCrashesWithoutAPicture(w *world) {
+	w.startMigrating(3, func(l *layout) { l.deaf, l.group = false, time.Hour })
+	crowd := w.seatOn(w.edges[0], 1)
+	w.layout.deaf, w.skipped = true, time.Hour
+	w.crashInTurn(crowd[0], lease.MaxJumps+1)
+	w.expect(crowd, 0, "was not taken over", func(v *watcher) bool { return now()-v.sounds[len(v.sounds)-1].at > freeze })
 }
 
 // crashSoon kills a viewer's edge before, while or after it tells its backups of a change.

@@ -8,6 +8,7 @@ import (
 
 // These schedules each bring about some trouble for one stock client.
 func init() {
+	addKnownIssue("a-lost-session-is-not-counted", sessionDiesBeforeItIsCounted, `the fleet counts 1.0 sessions`)
 	schedules["totals-count-a-young-session"] = schedule{edgeDiesBeforeCountingASession, 6}
 	schedules["unheard-stock-client"] = schedule{stockClientLosesItsFeedback, 6}
 }
@@ -33,6 +34,19 @@ func edgeDiesBeforeCountingASession(w *world) {
 	time.Sleep(2 * resumeWithin)
 	figures := must(w.operator(w.origins[0]).Broadcast(context.Background(), broadcast))
 	w.expectCount("sessions", float64(figures.Sessions), float64(len(joining.watchingAt(now()))), 0)
+}
+
+// sessionDiesBeforeItIsCounted does the same to a session that cannot migrate. Its viewer opens a second.
+func sessionDiesBeforeItIsCounted(w *world) {
+	w.startMigrating(3, func(l *layout) { l.noMigration = true })
+	v := w.arrive(1, 0)[0]
+	for began := now(); len(v.frames) == 0 && now() < began+startWithin; {
+		time.Sleep(time.Millisecond)
+	}
+	w.kill(w.edge(v.edgeAt(now())))
+	time.Sleep(2 * resumeWithin)
+	figures := must(w.operator(w.origins[0]).Broadcast(context.Background(), broadcast))
+	w.expectCount("sessions", float64(figures.Sessions), 2, 0)
 }
 
 // stockClientLosesItsFeedback drops a run of a client's packets, as many as it usually sends in 2.5 s.

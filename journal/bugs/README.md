@@ -53,6 +53,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
 - [An edge's death uncovered other edges' sessions for a quarter of a second](new-panel-uncovers-sessions.md)
+- [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
@@ -282,7 +283,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A backup refused a session whose partner held its last seat](shared-seat-refused-at-a-full-backup.md)
 - [Backups kept a viewer's old address](backups-keep-an-old-address.md)
 - [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
-- [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [An edge that cannot measure a migrated viewer's link picks the wrong layer](heir-picks-the-wrong-layer.md)
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)

@@ -1,6 +1,6 @@
 # A session with an idle track does not survive a fourth takeover
 
-State: fixed
+State: partly fixed
 
 Found by: the design of [returning sessions](../returning-sessions.md), a model tester (history-19 of f187c207), and the test `edges-fail-in-pairs`
 
@@ -17,7 +17,7 @@ That, and the packets for the other SSRCs, now follow the second takeover, while
 **Cost.** When a track wakes, its session waits for one round trip to the backups. Each stream has four extra packets after every second takeover, where it was every third.
 A backup of 0.7.0 makes a resting track jump all the same. That repeats no index, but after two such takeovers the viewer may not be able to decrypt that track.
 
-**The limit that remains.** A session is uncovered for a moment if its second and third takeovers follow each other before its video has played for a second.
+**The limit that remains.** A session is uncovered for a moment if its second and third takeovers follow each other before its video has played for a second. `TestKnownIssues/four-crashes-without-a-picture` shows it.
 
 **Tests.** `a-fourth-crash-with-an-idle-line`, `migrate-while-muted`, `migrate-without-a-sender` and `migrate-a-fourth-time-soon` in `internal/sim` each failed 20 of 20 seeds without the fix, and pass 60 with it.
 `edges-fail-in-pairs` lost no session in 120 seeds.

@@ -16,7 +16,7 @@ They keep the highest reading, so nothing is counted twice, even if the first ed
 
 **Cost.** A session's leases are about 20 bytes longer in its first 35 s.
 
-**The limit that remains.** A session that ends with its edge, before any round, has no edge to report it. The metric `sessions_total` is each node's own, and does not change.
+**The limit that remains.** A session that ends with its edge, before any round, has no edge to report it. `TestKnownIssues/a-lost-session-is-not-counted` shows that. The metric `sessions_total` is each node's own, and does not change.
 
 **Tests.** `totals-count-a-young-session` and `totals-of-a-joining-crowd` in `internal/sim` pass 60 seeds each. The first was an expected failure before. What remains has no expected failure.
 
