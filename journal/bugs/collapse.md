@@ -188,3 +188,8 @@ That ended the collapse in seed 2 of `collapse-movers`, which `TestKnownIssuesHi
 
 `cold-flood` still fails a quarter of its seeds. Its cuts cut nothing for 2 s, since each adds the new requests back. Adding them only at the first cut left 16 failing seeds of 40, against 17.
 Taking 8% of loss for a swamped path left 15, as many as without. [The deep queue's file](deep-queue-keeps-collapsing.md) has the other schedules' figures.
+
+## Goodbyes on a stated path
+
+One seed of 200 of `surge-stated-bits` failed at dabbdca7, which was 52. A crowd of 210 closed its connections at two edges of 3 Mbit/s. Each segment is charged 600 bytes, and on a stated path no bound holds for that charge, so media stood for over 0.5 s. With a keyframe behind that, one picture stood for 1.3 s.
+No fix was tried. The lead is to bound the charge for closings by 200 ms, as on a learnt path.

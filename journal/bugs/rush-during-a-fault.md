@@ -77,7 +77,7 @@ Two schedules now make the first two rows common, so that a fix can be measured:
 
 | Cause | Fix | Failing seeds |
 |---|---|---|
-| A mover went first only in its own door's line. Newcomers at other doors took the edge's credit, and their debt kept it waiting | A mover may overdraw by four joins for each door, unless the path is only estimated (`placement/credit.go`) | `edge-fails-in-a-rush`: about half, then 0 of 100 |
+| A mover went first only in its own door's line. Newcomers at other doors took the edge's credit, and their debt kept it waiting | A mover may overdraw by four joins for each door (`placement/credit.go`) | `edge-fails-in-a-rush`: about half, then 0 of 100 |
 | The Go client took an offer's time in line for a long path | The door states that time in `Spillway-Held`, and it lengthens the wait only up to 1 s. The player's wait is a fixed 1 s, so it never had this mistake | `edge-heals-in-a-rush`: 38 of 60, then 27 |
 | After a failed session, a newcomer's next offer could wait for 1.6 s again | It waits for 0.3 s | 27, then 25 |
 | Offers that had lapsed in a cut connected together, past the bound on growth over an unproven path | They are held to that bound too (`arrivalLimit`) | 25, then 23. The viewers in them fell from 346 to 262 |
@@ -86,12 +86,13 @@ The steps from 27 to 23 are within the noise of 60 seeds. Those two fixes were k
 
 **Tried.** An overdraft of two joins left 36 failing seeds of 120, and letting eight movers wait at each door, in place of two, left 31 of 100.
 Keeping the bound on growth for 20 s after an edge had lost its viewers gained nothing (29 of 60 against 27, and 21 against 23), and was taken out.
+At first a mover could not overdraw on a path that is only estimated. Seed 41 of `fallback-edge-fails` then failed, and `collapse-movers` gained nothing: 7 seeds of 20 failed either way.
 A mover stays away for at least 2 s after `measuring`. Giving it a turn from 0.5 s was taken out too: in `collapse-movers`, 48 seated viewers a seed then froze, against about 20.
 
 **Cost.** Newcomers make up for the overdraft, so they wait longer just after a failure. A newcomer whose first session failed may be refused where a longer wait would have seated it.
 A provisional grant can now end at its handshake for the bound on growth, and its viewer asks again. That probably made one viewer late in seed 1377 of `medley`.
 
-**Open.** With these fixes, 5 of the first 2,000 seeds of `medley` fail. Seven more show only the excused `measuring` in a failover, where four did just before them.
+**Open.** Before movers could overdraw on an estimated path, 5 of the first 2,000 seeds of `medley` fail. Seven more show only the excused `measuring` in a failover, where four did just before them.
 In one of the five, a crowd overfilled a processor. In another, a newcomer was given a turn of 6 s behind a crowd that had just vanished.
 An edge that heals under a flood still overflows a path that it does not know, which is the remaining third of `edge-heals-in-a-rush`.
 The two causes of `full` on a stated path are traced, and have no fix. Earlier viewers' top layers are promised before a keyframe lets them rise.

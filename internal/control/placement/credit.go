@@ -70,10 +70,10 @@ func (a *account) mayCall(now mono.Time, offer *Offer) bool {
 	return offers == 0 || now >= a.usableBy(offer) && a.underWay < offers
 }
 
-// usableBy returns when the credit's pause ends for an offer. A viewer who is failing over may overdraw, unless the path is only estimated.
+// usableBy returns when the credit's pause ends for an offer. A viewer who is failing over may overdraw.
 // The debt lengthens every door's pause, so it goes before the newcomers at other doors too.
 func (a *account) usableBy(offer *Offer) mono.Time {
-	if !offer.Moved || a.credit.Shortfall == signal.Estimate {
+	if !offer.Moved {
 		return a.usableAt
 	}
 	return a.usableAt.Add(-time.Duration(min(moverOverdraft/a.credit.Rate, longestOverdraft.Seconds()) * float64(time.Second)))

@@ -104,6 +104,8 @@ type Controller struct {
 	handOver float64
 	lastRoom Room  // for newcomers, in the last decision
 	had      []int // scratch: the viewers' steps before they are allotted
+
+	relievedAt mono.Time // when viewers were last shed for want of processor time
 }
 
 // Idle returns the decision before the first sample.

@@ -14,7 +14,11 @@ func (c *Controller) shed(now mono.Time, s *Sample, lowest load, t *totals) int 
 	for r := range lowest {
 		excess = max(excess, lowest[r]/shedLimit[r])
 	}
-	if excess > 1 && now.Sub(c.behindAt) < group/2 {
+	late := now.Sub(c.behindAt) < group/2
+	if now.Sub(c.relievedAt) < group { // the prices and the lateness from before then say nothing of those who are left
+		late = c.behindAt == now
+	}
+	if excess > 1 && late {
 		c.unfit += time.Duration(float64(min(s.Span, Interval)) * min(max(excess*excess*excess, 1), 4))
 	} else {
 		c.unfit = max(c.unfit-s.Span, 0)
@@ -31,7 +35,7 @@ func (c *Controller) shed(now mono.Time, s *Sample, lowest load, t *totals) int 
 		order, taken = order[:t.recent], lowest
 	}
 	if lowest[processor] > shedLimit[processor] { // a late shard's prices overshoot, so the rest wait for the next measurement
-		order = order[:min(len(order), (t.viewers+1)/2)]
+		order, c.relievedAt = order[:min(len(order), (t.viewers+1)/2)], now
 	}
 	leaving := t.prices.beyond(s.Viewers, order, taken, mark)
 	for _, i := range leaving {

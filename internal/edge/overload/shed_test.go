@@ -43,3 +43,21 @@ func TestViewersAreShedUntilTheirOwnLayersCoverTheExcess(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMoreAreShedForLatenessThatASheddingHasEnded(t *testing.T) {
+	for _, staysLate := range []bool{false, true} {
+		var c Controller
+		p, s := prices{seat: load{processor: 0.5}}, &Sample{Span: Interval, Viewers: make([]Viewer, 8)}
+		start := mono.Start.Add(time.Hour)
+		for now := start; now < start.Add(group); now = now.Add(Interval) {
+			if staysLate || len(s.Viewers) == 8 {
+				c.behindAt = now
+			}
+			total := p.total(now, now, s.Viewers)
+			s.Viewers = s.Viewers[:len(s.Viewers)-c.shed(now, s, total.lowest, &total)]
+		}
+		if left := len(s.Viewers); left > 4 || (left < 4) != staysLate {
+			t.Errorf("still late: %t; %d of 8 viewers are left", staysLate, left)
+		}
+	}
+}
