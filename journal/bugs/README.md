@@ -106,6 +106,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Fixed
 
 - [A slowed edge sheds twice for one overload](shed-twice.md)
+- [Viewers freeze again after a path has narrowed](freezes-after-a-narrowing.md)
 - [A dead node left `status` in a rolling restart of the others](lost-node-leaves-the-status.md)
 - [A restart of the only origin brought an older message back as the latest](door-offers-an-old-message.md)
 - [A feed's stall of over 2 s made the gateway kill a healthy ffmpeg](stalled-feed-kills-ffmpeg.md)

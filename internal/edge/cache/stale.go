@@ -159,8 +159,9 @@ func (t *Track) lateness(now mono.Time, at media.Position) time.Duration {
 }
 
 // vital reports whether a frame is worth having however late: it is a keyframe, and not on the heels of another.
+// So is one at which the viewer leaves a layer that is too much, whose last keyframe may never have got through.
 func (c *Cursor) vital(f *media.Frame) bool {
-	return f.Key && (f.Position == c.anchor || f.Position-c.anchor >= anchorEvery)
+	return f.Key && (f.Position == c.anchor || f.Position-c.anchor >= anchorEvery || f.Position > c.position && c.CanFall())
 }
 
 // canSkip reports whether the picture was live, and would not stand still for too long

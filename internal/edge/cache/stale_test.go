@@ -297,3 +297,18 @@ func TestAViewerThatOnlyLeapsGivesUpNothingBeforeAKeyframe(t *testing.T) {
 		t.Errorf("it got %d of %d frames, and should have left out the 10 before the keyframe", len(w.frames), s.frame)
 	}
 }
+
+func TestALoweredViewerKeepsTheKeyframeThatLowersItHoweverLate(t *testing.T) {
+	s := newShow(t, &layerPlan{slot: 0, period: 100, at: 12}, &layerPlan{slot: 1, period: 100})
+	s.run(101)
+	w := s.join(nil)
+	w.aim(1)
+	s.run(9, w)
+	w.aim(0)
+	s.run(int(maxLag.Duration()/frameTime) + 10)
+	had := len(w.frames)
+	w.SkipStale(s.now, taking(100*time.Millisecond))
+	if s.run(1, w); len(w.frames) == had || !w.frames[had].Key || w.frames[had].Track != 0 {
+		t.Errorf("it was sent %d frames, which do not begin with the lower layer's keyframe", len(w.frames)-had)
+	}
+}

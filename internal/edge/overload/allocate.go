@@ -48,6 +48,10 @@ var (
 	// Newcomers get so much less of a path that has lately overflowed. A seat that was given on a lucky probe cannot be taken back.
 	wariness = load{bits: 0.09, packets: 0.09}
 
+	// Higher layers get so much less of a path that has narrowed. Each viewer's own estimate has fallen with it,
+	// so the backlog of one large keyframe would make them all give up a group.
+	narrowedMargin = load{bits: 0.18, packets: 0.18}
+
 	leastForJoins = load{bits: 0.14, packets: 0.07} // so that movers get in; their packets cannot be paced
 )
 

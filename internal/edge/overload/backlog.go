@@ -19,7 +19,13 @@ func (p *path) boundBacklog() {
 	if !p.vote.standing || !p.mayOverrule() {
 		return
 	}
-	wait, rate, grew := p.backlog(max(p.soundFrom, p.cutAt+round))
+	// Some receivers take the queue that a cut leaves behind for their own delay. Between their trains and those of the others it seems to
+	// grow all at once, as on a path with next to no rate. So for a while only a queue that has grown over several rounds is believed.
+	leastSlots := int64(1)
+	if p.enforced() && p.present-p.cutAt < slotsIn(burstVote) {
+		leastSlots = 2 * round
+	}
+	wait, rate, grew := p.backlog(max(p.soundFrom, p.cutAt+round), leastSlots)
 	// Small packets are charged for more bits than they have, and those of a keyframe are not. A rate that may be
 	// mostly a keyframe's does not show that lowest layers of small packets are too much, so that is left to the rounds.
 	if p.earlier.Bits <= leastCharge*p.earlier.Packets && rate.Bits < p.earlier.Bits {
@@ -31,9 +37,9 @@ func (p *path) boundBacklog() {
 	}
 }
 
-// backlog follows a queue back from the latest timed slot, as far as another. It returns the latest wait and the rate at which the queue
+// backlog follows a queue back from the latest timed slot, as far as another. It returns the present wait and the rate at which the queue
 // was served, if it has grown by the allowance while trains kept arriving. Receivers that stall make long waits too, but after a pause.
-func (h *history) backlog(from int64) (wait time.Duration, rate Rate, grew bool) {
+func (h *history) backlog(from, leastSlots int64) (wait time.Duration, rate Rate, grew bool) {
 	var first, last int64
 	var pause, longest time.Duration
 	for n := h.present; n >= max(from, h.present-slotsIn(deepestQueue)); n-- {
@@ -41,21 +47,37 @@ func (h *history) backlog(from int64) (wait time.Duration, rate Rate, grew bool)
 		if s.timed == 0 {
 			continue
 		}
-		if s.witness().wait < leastQueue {
+		// A keyframe's first trains may meet no queue, and its last ones a full one.
+		began := s.witness().wait < leastQueue
+		if began && (last == 0 || s.passedAt().Sub(s.witness().leftAt()) < allowance/2) {
 			break
 		}
 		if last == 0 {
 			last = n
 		} else {
-			pause = max(pause, h.slot(first).quickest[0].leftAt().Sub(s.quickest[len(s.quickest)-1].leftAt()))
+			pause = max(pause, h.slot(first).quickest[0].leftAt().Sub(s.passedAt()))
 		}
 		first, longest = n, max(longest, s.witness().wait)
+		if began {
+			break
+		}
 	}
-	if first == last {
+	if last-first < leastSlots {
 		return 0, Rate{}, false
 	}
 	head, tail, t := h.slot(first).witness(), h.slot(last).witness(), h.sum(first, last)
 	took := tail.leftAt().Sub(head.leftAt())
 	steady := took >= leastServed && pause < took/3 && t.timed >= 2*leastTrains
-	return tail.wait, t.over(took), steady && tail.wait-head.wait >= allowance && tail.wait >= longest*2/3
+	if wait, rate = tail.wait, t.over(took); steady && t.loss() < leastLoss { // a queue that loses packets can grow no more
+		wait = h.presentWait(last, rate)
+	}
+	return wait, rate, steady && tail.wait-head.wait >= allowance && tail.wait >= longest*2/3
+}
+
+// presentWait returns what the wait of a timed slot has grown to with all that was sent since, on a path of some rate.
+// The queue may not hold that much, so it counts as twice as long at most.
+func (h *history) presentWait(n int64, rate Rate) time.Duration {
+	wait, sent := h.slot(n).witness().wait, h.sum(n, h.present).sent
+	growth := time.Duration(sent.Bits/max(rate.Bits, 1)*float64(time.Second)) - startOf(h.present).Sub(startOf(n))
+	return wait + min(max(growth, 0), wait)
 }

@@ -162,6 +162,10 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	if d.rush.coming > 0 && viewers >= d.rush.newcomers.Viewers && s.Offers >= leastOffers && !late && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {
 		d.Pause, c.pausedAt = pauseFor, now
 	}
+	// Those who kept their seats may be too few for any keyframe of theirs to show that the others would fit again.
+	if c.path.mayHaveWidened() && s.Offers >= leastOffers && !late && now.Sub(c.pausedAt) >= group {
+		d.Pause, c.pausedAt = 2*pauseFor, now
+	}
 	if p.seat[processor] > 0 && c.costs.saturated() { // the prices are too low, or joins take what they leave
 		d.Newcomers = Room{Limit: limits[processor]}
 	}
@@ -176,6 +180,9 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		for _, r := range []int{bits, packets} {
 			used[r] += max(t.moving[r], s.Reserve/(1-s.Reserve)*t.lowest[r])
 		}
+	}
+	if c.path.fellBelowItsLoad() {
+		used = used.plus(c.path.pacer.trust(), narrowedMargin)
 	}
 	p.allocate(now, s.Viewers, used, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
 	d.Spare = c.spare(s, extra)

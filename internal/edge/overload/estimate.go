@@ -6,8 +6,20 @@ import "spillway.example/spillway/internal/control/signal"
 // within the last group, and that was a group or more after the overflow which set the limit.
 // A path that has carried clearly more is never confirmed, since it may widen again at any moment.
 func (p *path) confirmed() bool {
-	narrowed := p.doubt.former.Bits > near*p.capacity().Bits
-	return p.enforced() && !narrowed && !p.pacer.unsure && p.present-p.fullAt < slotsIn(group) && p.fullAt-p.waryFrom >= slotsIn(group)
+	return p.enforced() && !p.narrowed() && !p.pacer.unsure && p.present-p.fullAt < slotsIn(group) && p.fullAt-p.waryFrom >= slotsIn(group)
+}
+
+// narrowed reports whether the path has carried clearly more than its capacity.
+func (p *path) narrowed() bool { return p.doubt.former.Bits > near*p.capacity().Bits }
+
+// fellBelowItsLoad reports whether the path has narrowed to clearly less than its viewers were taking.
+func (p *path) fellBelowItsLoad() bool {
+	return p.enforced() && p.cutAt > 0 && p.narrowed() && p.usage.most.Bits > near*p.capacity().Bits
+}
+
+// mayHaveWidened reports whether a path that fell below its load has not been full for a group, and a probe is waiting for a burst.
+func (p *path) mayHaveWidened() bool {
+	return p.fellBelowItsLoad() && p.present-p.fullAt >= slotsIn(group) && p.pacer.resting <= 0 && !p.shaper.holds(p.present)
 }
 
 // nameEstimates marks the limits in a decision that rest neither on the stated capacity nor on a confirmed measurement

@@ -43,6 +43,13 @@ type slot struct {
 // witness returns the train that stands for a timed slot.
 func (s *slot) witness() report { return s.quickest[min(s.timed/quickShare, len(s.quickest)-1)] }
 
+// passedAt returns when the last train of a timed slot had passed all queues.
+// A keyframe's slot has more trains than are kept, and the rest are taken to have followed at the same pace.
+func (s *slot) passedAt() mono.Time {
+	first, gaps := s.quickest[0].leftAt(), len(s.quickest)-1
+	return first.Add(s.quickest[gaps].leftAt().Sub(first) * time.Duration(s.timed-1) / time.Duration(max(gaps, 1)))
+}
+
 // history holds the latest slots.
 type history struct {
 	slots   [256]slot
