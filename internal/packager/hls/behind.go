@@ -32,6 +32,9 @@ func (s *Stream) BehindForKeyframe() int {
 // HasEnoughForChromium reports whether playlists that stay some segments behind have as many in a row as that player needs to begin, or will get no more.
 // Those of video and AAC must also end with the same segment, or its sound is out of step.
 func (s *Stream) HasEnoughForChromium(behind int) bool {
+	if s.Live() && s.Newest()-s.steadyFrom < slotLength {
+		return false // the pause that has just ended may not be listed yet
+	}
 	for _, t := range s.running() {
 		if s.Live() && len(s.windowOf(t.rendition, s.Lineage(t.rendition)).sinceBreak().behind(behind).listed()) <= nativeStart {
 			return false

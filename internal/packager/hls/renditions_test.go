@@ -229,3 +229,14 @@ func TestABrowsersOwnPlayerBeginsInStepThoughTheSoundBeganFirst(t *testing.T) {
 		t.Error("no player could start")
 	}
 }
+
+func TestABrowsersOwnPlayerWaitsFromTheFirstFrameAfterAPause(t *testing.T) {
+	p := newPackager("")
+	for _, frame := range sent(1, 2*time.Second, 0, 20) {
+		if at := (frame.Position - noon).Duration().Seconds(); at < 9 || at >= 16 {
+			if p.Add(frame); at >= 16 && p.HasEnoughForChromium(0) {
+				t.Fatalf("a player would start after %.2f s", at)
+			}
+		}
+	}
+}
