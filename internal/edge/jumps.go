@@ -22,7 +22,7 @@ func (v *viewer) relieveSSRCs(now mono.Time) {
 	ready := true
 	for i := range v.streams {
 		s := &v.streams[i]
-		if s.restIdleTracks(now, v.demand.came) {
+		if m.cover.MayRest(now) && s.restIdleTracks(now, v.demand.came) {
 			m.cover.Changed()
 		}
 		tail, _ := s.video.Tail()
@@ -77,7 +77,8 @@ func (v *viewer) wakeTracks(now mono.Time) {
 			v.migration.cover.Outdated()
 		}
 		if s.videoRests && s.hasPicture() {
-			s.videoRests = false
+			s.videoRests, v.migration.exercises = false, 0
+			v.migration.cover.RecallJumps(now) // its RTX has yet to follow those from before its rest
 			v.migration.cover.Outdated()
 		}
 	}

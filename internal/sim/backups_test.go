@@ -148,13 +148,17 @@ func migrateCrashesInTurn(w *world) {
 	crowd, began := w.seatMixed(8).where(isStock), now()
 	w.crashInTurn(crowd[0], between(w, lease.MaxJumps, 2*lease.MaxJumps-1))
 	w.expectGaps(crowd, began, videoGap, audioGap)
+	w.expectRepairs(crowd[0])
+}
 
-	began = now()
-	heal := w.cut(w.edge(crowd[0].edgeAt(now())), toViewers)
+// expectRepairs has a viewer lose some packets, which must cost it no frame.
+func (w *world) expectRepairs(v *watcher) {
+	began := now()
+	heal := w.cut(w.edge(v.edgeAt(now())), toViewers)
 	time.Sleep(120 * time.Millisecond)
 	heal()
 	time.Sleep(3 * time.Second)
-	w.expect(crowd[:1], 0, "lost a frame", lostAFrameSince(began))
+	w.expect(audience{v}, 0, "lost a frame", lostAFrameSince(began))
 }
 
 // crashInTurn kills a viewer's edge so many times. Each edge is started again.

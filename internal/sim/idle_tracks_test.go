@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"encoding/binary"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
@@ -12,6 +15,8 @@ func init() {
 	schedules["migrate-while-muted"] = schedule{migrateWhileMuted, 10}
 	schedules["migrate-without-a-sender"] = schedule{migrateWithoutASender, 6}
 	schedules["migrate-a-fourth-time-soon"] = schedule{migrateAFourthTimeSoon, 6}
+	schedules["migrate-with-sound-alone"] = schedule{migrateWithSoundAlone, 4}
+	schedules["migrate-after-a-rest"] = schedule{migrateAfterARest, 4}
 	addKnownIssue("four-crashes-without-a-picture", fourCrashesWithoutAPicture, `was not taken over`)
 }
 
@@ -44,6 +49,54 @@ func migrateWithoutASender(w *world) {
 	w.publish("")
 	w.crashSoon(crowd[0])
 	w.expectGaps(crowd, now()-time.Second, freeze, bystanderGap)
+}
+
+// migrateWithSoundAlone has the video rest beside sound that plays.
+func migrateWithSoundAlone(w *world) {
+	w.startMigrating(2, w.withSpares)
+	crowd := w.seatOn(w.edges[0], 1)
+	w.sender.leave()
+	for layer := range w.layout.encoders {
+		w.layout.encoders[layer].begins = time.Hour
+	}
+	w.skipped = time.Hour
+	w.publish("")
+	time.Sleep(resumeWithin)
+	began := now()
+	w.crashInTurn(crowd[0], 2*lease.MaxJumps)
+	w.expectGaps(crowd, began, time.Hour, audioGap)
+}
+
+// migrateAfterARest has more crashes follow the return of a sender. Losses must still be repaired, so its RTX must not have jumped too far.
+func migrateAfterARest(w *world) {
+	w.startMigrating(2, w.withSpares)
+	crowd := w.seatOn(w.edges[0], 1)
+	w.expectReadableIndexes()
+	w.expectRepairs(crowd[0])
+	left := now()
+	w.sender.leave()
+	time.Sleep(time.Second)
+	w.crashInTurn(crowd[0], lease.MaxJumps-1)
+	w.skipped = now() - left
+	w.publish("")
+	time.Sleep(resumeWithin)
+	w.crashInTurn(crowd[0], lease.MaxJumps-1)
+	w.expectRepairs(crowd[0])
+}
+
+// expectReadableIndexes fails the run if an SSRC of its one viewer jumps so far that it seems to go back (RFC 3711, 3.3.1).
+func (w *world) expectReadableIndexes() {
+	tap, latest := w.network.Tap, map[uint32]uint16{}
+	w.network.Tap = func(from, to netip.AddrPort, datagram []byte) {
+		if tap(from, to, datagram); !w.watching[to.Addr()] || transport.Classify(datagram) != transport.KindRTP {
+			return
+		}
+		ssrc, seq := binary.BigEndian.Uint32(datagram[8:]), binary.BigEndian.Uint16(datagram[2:])
+		if last, seen := latest[ssrc]; seen && int16(seq-last) < -1000 {
+			w.failf("an SSRC went from %d to %d at %v", last, seq, now())
+		}
+		latest[ssrc] = seq
+	}
 }
 
 // migrateAFourthTimeSoon has a fourth crash follow the third before the viewer can have had a packet on every SSRC.

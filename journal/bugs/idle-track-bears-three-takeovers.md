@@ -15,7 +15,14 @@ That, and the packets for the other SSRCs, now follow the second takeover, while
 **A try that fell short.** At first the transport-wide numbers still jumped when every track rested. After six takeovers the viewer took them for old ones, and its feedback stopped. They now rest too.
 
 **Cost.** When a track wakes, its session waits for one round trip to the backups. Each stream has four extra packets after every second takeover, where it was every third.
-A backup of 0.7.0 makes a resting track jump all the same. That repeats no index, but after two such takeovers the viewer may not be able to decrypt that track.
+
+**Three regressions of the fix,** found by a model tester, are mended.
+
+| Find | What went wrong | Now | Test |
+|---|---|---|---|
+| redo-1 | The RTX of a video that had rested still owed two jumps, so after two more no repair could be decrypted | Waking brings the count of jumps back | `migrate-after-a-rest` |
+| redo-2 | An edge of 0.7.0 made resting tracks jump, while the session counted as covered | No track is put to rest within 10 minutes of a call from such an edge. The old limit of three then holds, and the session counts as uncovered | `TestNoTrackRestsBesideAnEdgeThatWouldMakeItJump` |
+| redo-3 | Sound waited for a resting video to find its place on the timeline, which it never did | A resting video is placed too | `migrate-with-sound-alone` |
 
 **The limit that remains.** A session is uncovered for a moment if its second and third takeovers follow each other before its video has played for a second. `TestKnownIssues/four-crashes-without-a-picture` shows it.
 

@@ -192,6 +192,19 @@ func (c *Cover) ForgetJumps(now mono.Time) {
 	c.changeLineup(func(l *lineup) { l.Failures = 0 })
 }
 
+// RecallJumps undoes ForgetJumps for a track that wakes. It was put to rest when the jumps had added up.
+func (c *Cover) RecallJumps(now mono.Time) {
+	c.jumps, c.upkeepAt = max(c.jumps, lease.MaxJumps-1), min(c.upkeepAt, now.Add(upkeepInterval))
+	c.changeLineup(func(l *lineup) { l.Failures = max(l.Failures, lease.MaxJumps-1) })
+}
+
+// MayRest reports false if the fleet has lately had an edge of release 0.7.0, which would make a resting track jump.
+func (c *Cover) MayRest(now mono.Time) bool {
+	const returnsWithin = 10 * time.Minute
+	calledAt := mono.Time(c.leases.service.oldCallAt.Load())
+	return calledAt == 0 || now.Sub(calledAt) > returnsWithin
+}
+
 // changeLineup has the Service make a change soon.
 func (c *Cover) changeLineup(change func(*lineup)) {
 	if owned := c.owned(); owned != nil {
