@@ -23,6 +23,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
+- [A growing replay changes its gaps when the sound returns before the video](replay-lists-gaps-for-an-open-segment.md)
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)

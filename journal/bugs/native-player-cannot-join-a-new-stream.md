@@ -1,6 +1,6 @@
 # Chromium's own player cannot join a new stream
 
-Ids: wire-4, spool-1, spool-2
+Ids: wire-4, spool-1, spool-2, spool-5, spool-6
 State: fixed
 Found by: a model tester, on clients and connectors, and one on recent fixes
 
@@ -16,10 +16,11 @@ That player evidently gives up on a live playlist with fewer than three whole se
 
 Its index names playlists that wait until all renditions have three. The index itself comes as soon as before, and no other player waits.
 At first gaps and segments that were cut short counted too. Only those after the latest break now do. The wait also ended as the video began a segment, before AAC had, which put the sound 2 s late. It now lasts until both have.
+Taking every gap or last segment for a break made slides wait 8 s, and left no keyframe to choose between two senders. Only a new sender, or a pause of the sound too, is now one.
 
 ## The cost
 
-That player begins about 6 s after the sender. If pictures are so far apart that there are always gaps, it waits 8 s in vain.
+That player begins about 6 s after the sender.
 
 ## The test
 

@@ -13,11 +13,12 @@ Found by: a model tester of recordings, HLS and the gateway (reel-5), and one of
 **What was tried.** The index was at first held until a keyframe was in the right place. That took up to 8 s, or 9.5 s through the cache rules, for every client that gets AAC alone. It broke the promise of 2 to 4 s, and did not help with groups of over 8 s.
 An address that names the moment of the join was not built. A cache would need a copy of the playlist for each such moment.
 
-**The cost.** With keyframes over 2 s apart, that player is up to one keyframe interval further behind, and gets a stream's last segments only when the playlist ends.
+**The cost.** With keyframes over 2 s apart, that player is up to one keyframe interval further behind. Staying behind through a break doubled the freeze (spool-4), so it now ends there.
 
 **What is open.** A cache may answer with a playlist from another moment than the index's. Chromium sends the headers by which it is recognised only over HTTPS and to the local machine. Groups of over 17 s do not fit the window.
+With several layers, the player changes layer at a segment without a keyframe, and fails (spool-3). Offering it one layer was not tried.
 
-**Test.** `TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne` in `internal/packager/hls`.
+**Test.** `TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne` in `internal/packager/hls`. `TestEveryOfferedLayerCanBeChangedToAtEverySegment` is expected to fail.
 
 **Review.** A model reviewer who did not write the change read the four tests that this one replaced, none of which f187c207 had. It is stricter for groups of up to 17 s, with 4 s where they allowed 8, and sound in step.
 It had dropped the check that an index does not wait with groups of 20 s. That passes, and is back as `TestAnIndexDoesNotWaitForAKeyframeThatComesTooLate`. A run with such groups confirmed that the player then begins at no keyframe. What is open has no expected failure.

@@ -1,10 +1,10 @@
 package hls
 
-import "slices"
+import "fmt"
 
 // Chromium's own player begins a fixed number of segments before a live playlist's end, and fails if there is no keyframe.
 // So its index names playlists that stay as many segments behind the newest as it takes to put one there. That number
-// holds for as long as the player runs, so its playlists never go back, and a cache needs only a few copies of them.
+// holds until the next break, so its playlists never go back, and a cache needs only a few copies of them.
 
 const (
 	// nativeStart is how many whole segments before the end that player begins.
@@ -21,7 +21,7 @@ func (s *Stream) BehindForKeyframe() int {
 	}
 	layer := s.running()[0].rendition
 	for behind := range MaxBehind + 1 {
-		listed := s.windowOf(layer, s.Lineage(layer)).sinceBreak().behind(behind).listed()
+		listed := s.sinceBreak(layer).behind(behind).listed()
 		if len(listed) > 0 && listed[max(len(listed)-1-nativeStart, 0)].Independent {
 			return behind
 		}
@@ -32,26 +32,25 @@ func (s *Stream) BehindForKeyframe() int {
 // HasEnoughForChromium reports whether playlists that stay some segments behind have as many in a row as that player needs to begin, or will get no more.
 // Those of video and AAC must also end with the same segment, or its sound is out of step.
 func (s *Stream) HasEnoughForChromium(behind int) bool {
-	if s.Live() && s.Newest()-s.steadyFrom < slotLength {
-		return false // the pause that has just ended may not be listed yet
-	}
 	for _, t := range s.running() {
-		if s.Live() && len(s.windowOf(t.rendition, s.Lineage(t.rendition)).sinceBreak().behind(behind).listed()) <= nativeStart {
+		if s.Live() && len(s.sinceBreak(t.rendition).behind(behind).listed()) <= nativeStart {
 			return false
 		}
 	}
 	return s.MomentForAAC() || s.Revision()[s.running()[0].rendition].Number == s.Revision()[AAC].Number
 }
 
-// sinceBreak returns the segments after the latest gap or end of a run.
-func (w window) sinceBreak() window {
-	for i, segment := range slices.Backward(w) {
-		if segment.isGap() || segment.cutShort {
-			return w[i+1:]
-		}
+// sinceBreak returns a rendition's segments since the sender began or paused. Without sound, a pause is taken for a picture that stands still.
+func (s *Stream) sinceBreak(r Rendition) window {
+	w, hasSound := s.windowOf(r, s.Lineage(r)), s.tracks[Opus].publication == s.publication.Name
+	for len(w) > 0 && (w[0].Publication != s.publication.Name || hasSound && w[0].Start < s.steadyFrom-slotLength) {
+		w = w[1:]
 	}
 	return w
 }
+
+// Stretch names the time since the sender began, left, or came back from a pause.
+func (s *Stream) Stretch() string { return fmt.Sprintf("%d-%t", s.steadyFrom, s.Live()) }
 
 // behind leaves out the newest segments, as far as the rest can be played.
 func (w window) behind(segments int) window {

@@ -240,3 +240,42 @@ func TestABrowsersOwnPlayerWaitsFromTheFirstFrameAfterAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestABrowsersOwnPlayerBeginsAtAKeyframeBetweenTwoSenders(t *testing.T) {
+	p := newPackager("")
+	p.addAll(sent(1, 10*time.Second, 0, 17))
+	behind, stretch := p.BehindForKeyframe(), p.Stretch()
+	if p.End(mono.Start); behind == 0 || p.BehindForKeyframe() != behind || p.Stretch() == stretch {
+		t.Errorf("it stays %d segments behind in stretch %s, after %d in %s", p.BehindForKeyframe(), p.Stretch(), behind, stretch)
+	}
+}
+
+func TestABrowsersOwnPlayerDoesNotWaitForSlidesToMove(t *testing.T) {
+	for _, frames := range [][]*media.Frame{sent(1, 2*time.Second, 0, 19), videoOf(sent(1, 2*time.Second, 0, 19))} {
+		p := newPackager("")
+		for _, frame := range frames {
+			if frame.Track == media.Audio || slotOf(frame.Position-noon)%3 == 0 {
+				p.Add(frame)
+			}
+		}
+		if !p.HasEnoughForChromium(p.BehindForKeyframe()) {
+			t.Error("it would have to wait")
+		}
+	}
+}
+
+func TestEveryOfferedLayerCanBeChangedToAtEverySegment(t *testing.T) {
+	if testkit.ExpectFailure(t, "a player that changes layer may meet no keyframe") {
+		return
+	}
+	p := newPackager("")
+	for _, frame := range videoOf(sent(1, 8*time.Second, 0, 20)) {
+		upper := *frame
+		upper.Track = 1
+		p.Add(frame)
+		p.Add(&upper)
+	}
+	if len(p.Offers()) > 1 && slices.ContainsFunc(p.tracks[1].window.listed(), func(s *Segment) bool { return !s.Independent }) {
+		t.Error("a player that changes layer may meet no keyframe")
+	}
+}

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -252,4 +253,23 @@ func replayedPictures(t *testing.T, tracks ...[]*media.Frame) (pictures [2]int) 
 		}
 	}
 	return pictures
+}
+
+func TestAGrowingReplayChangesNoEntryWhenTheSoundReturnsBeforeTheVideo(t *testing.T) {
+	if testkit.ExpectFailure(t, "a listed gap has changed") {
+		return
+	}
+	dir := t.TempDir()
+	f := testkit.Must(openFolder(dir, game, noSync))
+	var listed []hls.Entry
+	for _, s := range packaged(trackOf(1, 0, 0, 9), trackOf(1, media.Audio, 0, 20), trackOf(1, media.Audio, 32, 50), trackOf(1, 0, 36, 50)) {
+		testkit.Must(0, f.store(s))
+		now := testkit.Must(Read(dir, game)).Playlist(0, false).Entries
+		for i, entry := range listed {
+			if i >= len(now) || !reflect.DeepEqual(now[i], entry) {
+				t.Fatalf("a listed %s has changed", cmp.Or(entry.Name, "gap"))
+			}
+		}
+		listed = now
+	}
 }
