@@ -13,6 +13,7 @@ Found by: a model tester that checked clients' records against the promises
 **A second cause.** Seed 12 of `webhooks-at-random` failed at 79360624. An origin that was back from a cut reached an edge before the other origins, heard `not-live`, and ended a session that had long been taken over.
 An origin now waits 15 s with such an end, unless all origins have answered or an edge takes the silent ones for dead. So a cut between origins alone delays ends by that much.
 `TestAnOriginThatIsBackFromACutWaitsForTheOthersBeforeItEndsAStream` shows it.
+The first form of this fix also held ends back at an origin that had only heard of a dead one (redo-4, found by a model tester of the fix). `TestAnOriginThatNeverMetADeadOneDelaysNoEnd` covers that.
 
 **What cannot be fixed.** Two origins that both reach the receiver, and not each other, cannot know what the other has sent. They would have to send nothing. The manual says that their events interleave, and the state is right after the heal.
 

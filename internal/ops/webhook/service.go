@@ -138,7 +138,8 @@ func (s *Service) round(ctx context.Context) {
 	found.reports = peers.Call(ctx, s.config.Peers, origins, reportCall, struct{}{})
 	rank, delivered := s.followOthers(ctx, found.reports)
 	if found.whole = knowsFleet && len(found.reports) == len(origins); !found.whole {
-		found.notLive, found.othersGone = s.askEdges(ctx, peers.Silent(origins, found.reports))
+		found.notLive, found.silentGone = s.askEdges(ctx, peers.Silent(origins, found.reports))
+		found.othersGone = found.silentGone && s.config.KnowsFleet()
 	}
 	if time.Since(found.began) > roundInterval/2 { // its own senders may have changed meanwhile
 		found.reports[s.config.Name] = s.config.Senders()
@@ -245,7 +246,7 @@ func (s *Service) askEdges(ctx context.Context, silent []string) (notLive []medi
 		notLive = append(notLive, streams...)
 	}
 	both.Wait()
-	return notLive, gone && s.config.KnowsFleet()
+	return notLive, gone
 }
 
 // startDue is called with mu held.

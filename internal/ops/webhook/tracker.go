@@ -73,7 +73,8 @@ type survey struct {
 	whole   bool              // no other origin can be running
 	// Otherwise it may be this origin that is cut off, and edges must confirm an end.
 	notLive    []media.StreamID // an edge would tell viewers that these are not live
-	othersGone bool             // an edge takes the origins that did not answer for dead, and sees no sign of a split
+	silentGone bool             // an edge takes the origins that did not answer for dead, and sees no sign of a split
+	othersGone bool             // and this origin has met all that there are
 }
 
 // sighting is what one round has shown of a stream.
@@ -195,7 +196,7 @@ func (t *tracker) noteMissing(now time.Time, s *stream, seen sighting, round sur
 		return
 	}
 	// Origins that run, and have not answered, may know of later sessions.
-	informed := round.whole || round.othersGone || now.Sub(s.offAirAt) >= standInDelay
+	informed := round.whole || round.silentGone || now.Sub(s.offAirAt) >= standInDelay
 	if informed && now.Sub(s.missingAt) >= grace {
 		t.change(now, s, func() { s.add(s.end(reason)) })
 	}

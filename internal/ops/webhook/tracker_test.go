@@ -150,3 +150,15 @@ func TestAnOriginThatIsBackFromACutWaitsForTheOthersBeforeItEndsAStream(t *testi
 		t.Error("it waits for good")
 	}
 }
+
+func TestAnOriginThatNeverMetADeadOneDelaysNoEnd(t *testing.T) {
+	w := watcher{now: time.UnixMilli(1e6)}
+	w.see(w.newSession("b"))
+	for range 2 {
+		w.now = w.now.Add(endGrace)
+		w.observe(w.now, survey{began: w.now, reports: map[string]Report{"b": {}}, notLive: []media.StreamID{game}, silentGone: true})
+	}
+	if w.streams[game].Latest.live() {
+		t.Error("the stream has not ended")
+	}
+}
