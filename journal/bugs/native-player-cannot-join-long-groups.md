@@ -17,6 +17,7 @@ An address that names the moment of the join was not built. A cache would need a
 
 **What is open.** A cache may answer with a playlist from another moment than the index's. Chromium sends the headers by which it is recognised only over HTTPS and to the local machine. Groups of over 17 s do not fit the window.
 With several layers, the player changes layer at a segment without a keyframe, and fails (spool-3). Offering it one layer was not tried.
+A break of 5 s still froze two of six such players for 7 and 9 s, where 14 of 17 had frozen for 7 to 14 s. That is not traced, and has no test.
 
 **Test.** `TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne` in `internal/packager/hls`. `TestEveryOfferedLayerCanBeChangedToAtEverySegment` is expected to fail.
 
