@@ -178,6 +178,8 @@ func (e *Edge) Load() signal.Load {
 		if load.Viewers < e.seats {
 			load.Shortage = signal.AsRefusal(err).Limit
 		}
+	} else if decided.Measured && decided.RoomFor(false, e.roster.seated(), average).Limit == signal.Estimate {
+		load.Shortage = signal.Estimate // the room that is left may be too little for a viewer who needs more than the average
 	}
 	switch err := e.closedTo(true, average); {
 	case err == nil:

@@ -69,6 +69,15 @@ func TestAnEdgeWhoseLinkTakesNoMoverIsFullAndNotClosed(t *testing.T) {
 	}
 }
 
+// A door refuses in the edge's name a viewer who needs more than is left, and would say "full" if the edge named nothing.
+func TestAnEdgeWithLittleRoomByAnEstimateSaysSoBeforeItIsClosed(t *testing.T) {
+	room := overload.Room{Viewers: 6, Limit: signal.Estimate}
+	e := edgeWith(5, overload.Decision{Measured: true, Newcomers: room, Movers: room})
+	if load := e.Load(); !load.HasRoom(false) || load.Shortage != signal.Estimate {
+		t.Errorf("its load is %+v", load)
+	}
+}
+
 // edgeWith returns a fed edge that has so many viewers, and no control loop to change a decision.
 func edgeWith(viewers int64, d overload.Decision) *Edge {
 	e := &Edge{seats: 5000}

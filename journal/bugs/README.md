@@ -106,6 +106,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A crowd doubles on a path that its requests fill](crowd-doubles-beside-its-requests.md)
+- [A door says `full` for an estimate's last seat](full-for-an-estimates-last-seat.md)
 - [A slowed edge sheds twice for one overload](shed-twice.md)
 - [Viewers freeze again after a path has narrowed](freezes-after-a-narrowing.md)
 - [A dead node left `status` in a rolling restart of the others](lost-node-leaves-the-status.md)

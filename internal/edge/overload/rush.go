@@ -26,6 +26,8 @@ const (
 	blindGrowth, waryGrowth, seenWithin = 2.0, 1.25, time.Second
 	// While bursts pass clear and show room for the lowest layers, it doubles with each round of feedback. Up to comingTimes as many may wait for that.
 	comingTimes = 12
+	// It grows only crushGrowth times while requests take crushShare of what was seen. They grow too, and no pace holds them back.
+	crushShare, crushGrowth = 0.5, 1.5
 	// No keyframe may come in time to show their room, so media pauses to make a burst. A player's buffer hides that.
 	pauseFor, pauseEvery = 100 * time.Millisecond, 300 * time.Millisecond
 	// An edge that fills from empty at a steady rate grows faster than that for 2 s. It has no earlier viewers until earlierAfter.
@@ -189,7 +191,11 @@ func (c *Controller) provenRoom(now mono.Time, viewers []Viewer) int {
 		growth = min(max(waryGrowth, 1+steadySlack*seenWithin.Seconds()/filling.Seconds()), growth)
 	}
 	if c.path.clear() {
-		proven = max(proven, min(provenLow, int(blindGrowth*float64(heard))))
+		step := blindGrowth
+		if heard > leastViewers && c.path.requests.latest.exceeds(seenRate.Times(crushShare)) {
+			step = crushGrowth
+		}
+		proven = max(proven, min(provenLow, int(step*float64(heard))))
 	}
 	return max(proven, int(growth*float64(seen)), leastViewers)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -136,6 +137,26 @@ func TestAnAudienceDoesNotDoubleAgainAfterACrowdHasTroubledIt(t *testing.T) {
 				t.Fatalf("troubled: %v; an edge with %d viewers has room for %d", troubled, seated, room)
 			}
 		})
+	}
+}
+
+func TestAnAudienceDoesNotDoubleWhileRequestsTakeMostOfWhatWasSeen(t *testing.T) {
+	const earlier, seated = 30, 100
+	for _, share := range []float64{0.2, 0.7} {
+		var c Controller
+		now, viewers := mono.Start.Add(time.Minute), make([]Viewer, seated)
+		for i := range viewers {
+			viewers[i] = Viewer{Since: now.Add(-2 * joinTime), Playing: true, Timed: true, Demand: layers}
+			if i < earlier {
+				viewers[i].Since = mono.Start
+			}
+		}
+		c.path.present, c.path.judged, c.path.best[0] = slotAt(now), slotAt(now), layers[Bottom].Times(3*seated)
+		c.path.requests.latest = c.path.capacity().Times(share)
+		c.path.requests.held = c.path.requests.latest
+		if room := c.provenRoom(now, viewers); room <= seated || (room < 2*seated) != (share > crushShare) {
+			t.Errorf("with requests of %v, an edge with %d viewers has room for %d", share, seated, room)
+		}
 	}
 }
 
