@@ -18,6 +18,6 @@ They keep the highest reading, so nothing is counted twice, even if the first ed
 
 **The limit that remains.** A session that ends with its edge, before any round, has no edge to report it. `TestKnownIssues/a-lost-session-is-not-counted` shows that. The metric `sessions_total` is each node's own, and does not change.
 
-**Tests.** `totals-count-a-young-session` and `totals-of-a-joining-crowd` in `internal/sim` pass 60 seeds each. The first was an expected failure before. What remains has no expected failure.
+**Tests.** `totals-count-a-young-session` and `totals-of-a-joining-crowd` in `internal/sim` pass 60 seeds each. The first was an expected failure before.
 
 **Review.** A model reviewer who did not write the change read the changed tests. The former expected failure is the same schedule, and must now pass. `TestTheLargestMessagesFitInACall` has a larger message under the same limit.
