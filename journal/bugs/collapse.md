@@ -191,5 +191,6 @@ Taking 8% of loss for a swamped path left 15, as many as without. [The deep queu
 
 ## Goodbyes on a stated path
 
-One seed of 200 of `surge-stated-bits` failed at dabbdca7, which was 52. A crowd of 210 closed its connections at two edges of 3 Mbit/s. Each segment is charged 600 bytes, and on a stated path no bound holds for that charge, so media stood for over 0.5 s. With a keyframe behind that, one picture stood for 1.3 s.
-No fix was tried. The lead is to bound the charge for closings by 200 ms, as on a learnt path.
+One seed of 200 of `surge-stated-bits` failed at dabbdca7, which was 52. A crowd of 210 closed its connections at two edges of 3 Mbit/s. Each segment is charged 600 bytes, and on a stated path no bound held for that charge, so media stood for over 0.5 s. With a keyframe behind that, one picture stood for 1.3 s.
+Requests and handshakes now book the path for 200 ms ahead at most, as goodbyes do on a learnt path, and are still counted in full. None of those 200 seeds fails.
+The cost is that media can follow a longer burst of requests into a deep queue. The test is `TestABurstOfRequestsIsCountedInFullButHoldsMediaBackOnlyBriefly`.

@@ -153,7 +153,9 @@ func (t *throttle) mayRepair(now mono.Time) bool {
 func (t *throttle) settle(now mono.Time) time.Duration {
 	if !t.ticking && t.aside.Load() > 0 {
 		packets := int(t.aside.Swap(0))
-		t.count(packets, packets*LeastCharge) // which is about their mean size
+		awaited := int(min(float64(packets), t.yieldable(now)))
+		t.count(awaited, awaited*LeastCharge) // which is about their mean size
+		t.countUnawaited(packets - awaited)
 	}
 	burst := throttleBurst
 	if t.behind {
@@ -162,6 +164,22 @@ func (t *throttle) settle(now mono.Time) time.Duration {
 	t.freeAt = max(t.bytes.charge(now, t.Bytes-t.charged.Bytes, burst), t.packets.charge(now, t.Packets-t.charged.Packets, burst))
 	t.charged = t.Traffic
 	return t.freeAt.Sub(now)
+}
+
+// yieldable returns for how many more packets of other traffic the ticks may be held back.
+func (t *throttle) yieldable(now mono.Time) float64 {
+	left := longestYield - max(t.freeAt.Sub(now), 0)
+	if left <= 0 {
+		return 0
+	}
+	return min(t.packets.within(left), t.bytes.within(left)/LeastCharge)
+}
+
+// countUnawaited counts packets of other traffic that hold no tick back.
+func (t *throttle) countUnawaited(packets int) {
+	for _, traffic := range [...]*Traffic{&t.Traffic, &t.charged} {
+		traffic.Packets, traffic.Bytes = traffic.Packets+int64(packets), traffic.Bytes+int64(packets*LeastCharge)
+	}
 }
 
 // open reports whether a tick may send.

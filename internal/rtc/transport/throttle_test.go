@@ -164,3 +164,17 @@ func TestAShutThrottleOpensInTheFuture(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstOfRequestsIsCountedInFullButHoldsMediaBackOnlyBriefly(t *testing.T) {
+	const batches, each = 20, 50
+	for name, th := range map[string]*throttle{"bits": throttles(1, 3e6, math.Inf(1))[0], "packets": throttles(1, 1e9, 1000)[0]} {
+		var held time.Duration
+		for range batches {
+			th.aside.Add(each)
+			held = th.settle(mono.Start)
+		}
+		if held > longestYield || held < longestYield*9/10 || th.Packets != batches*each {
+			t.Errorf("%s: %d packets hold media back for %v", name, th.Packets, held)
+		}
+	}
+}
