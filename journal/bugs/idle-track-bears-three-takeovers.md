@@ -30,3 +30,5 @@ That, and the packets for the other SSRCs, now follow the second takeover, while
 `edges-fail-in-pairs` lost no session in 120 seeds.
 
 **Review.** A model reviewer who did not write the change read the changed schedules. Both expected failures became checks that must pass, with the same faults and limits.
+
+**From the code, and without a test.** Jumps are counted for the session, and not for each track. A rested track has room for one more. If it twice wakes and loses its edge before it has carried a packet, the viewer can no longer decrypt it.
