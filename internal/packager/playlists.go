@@ -27,8 +27,6 @@ const (
 	lineage = "lineage"
 	// behind is the parameter that has a live playlist leave out that many of the newest segments.
 	behind = "behind"
-	// stretch is the parameter by which behind lapses at the next break, which it would prolong. See hls.Stream.Stretch.
-	stretch = "stretch"
 	// early is the parameter that holds a live playlist back while it is too short for Chromium's own player, which would give up for good.
 	// It gives the second of the timeline until which that applies.
 	early = "early"
@@ -138,7 +136,6 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		segments := state.BehindForKeyframe()
 		if forChromium && segments > 0 {
 			shifts.Set(behind, strconv.Itoa(segments))
-			shifts.Set(stretch, state.Stretch())
 		}
 		if forChromium && !state.HasEnoughForChromium(segments) {
 			shifts.Set(early, strconv.FormatInt(hls.Time(state.Newest()).Add(maxWait).Unix(), 10))
@@ -234,9 +231,6 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	var progress hls.Progress
 	if !s.await(ctx, func(state *hls.Stream) bool {
 		now := mono.Now()
-		if request.Query.Get(stretch) != state.Stretch() {
-			segmentsBehind = 0
-		}
 		if progress = state.Progress(now, rendition, id, target.Behind(segmentsBehind)); progress == hls.Reached {
 			playlist = state.Playlist(now, rendition, id, segmentsBehind)
 		}

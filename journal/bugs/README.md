@@ -33,6 +33,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [`revoke` names a node that was drained while a voter was down](voter-misses-a-drain.md)
+- [Chromium's own player goes back 8 s after a sender's pause](native-player-goes-back-after-a-pause.md)
 
 ## Partly fixed
 
@@ -103,6 +104,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A post that was repeated with its key during a cut came twice](repeated-post-numbered-twice.md)
 - [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
+- [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
 
 ## Fixed
 
@@ -607,6 +609,5 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
 - [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
 - [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
-- [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
 - [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)
 - [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)

@@ -1,7 +1,7 @@
 # Chromium's own player cannot join a new stream
 
 Ids: wire-4, spool-1, spool-2, spool-5, spool-6
-State: fixed
+State: partly fixed
 Found by: a model tester, on clients and connectors, and one on recent fixes
 
 ## How it showed
@@ -17,6 +17,10 @@ That player evidently gives up on a live playlist with fewer than three whole se
 Its index names playlists that wait until all renditions have three. The index itself comes as soon as before, and no other player waits.
 At first gaps and segments that were cut short counted too. Only those after the latest break now do. The wait also ended as the video began a segment, before AAC had, which put the sound 2 s late. It now lasts until both have.
 Taking every gap or last segment for a break made slides wait 8 s, and left no keyframe to choose between two senders. Only a new sender, or a pause of the sound too, is now one.
+
+## What remains
+
+A join during a sender's pause of 6 s still fails, and so does one just after a pause of the video alone. Waiting for those too is what held slides back. They have no test.
 
 ## The cost
 

@@ -13,11 +13,11 @@ Found by: a model tester of recordings, HLS and the gateway (reel-5), and one of
 **What was tried.** The index was at first held until a keyframe was in the right place. That took up to 8 s, or 9.5 s through the cache rules, for every client that gets AAC alone. It broke the promise of 2 to 4 s, and did not help with groups of over 8 s.
 An address that names the moment of the join was not built. A cache would need a copy of the playlist for each such moment.
 
-**The cost.** With keyframes over 2 s apart, that player is up to one keyframe interval further behind. Staying behind through a break doubled the freeze (spool-4), so it now ends there.
+**The cost.** With keyframes over 2 s apart, that player is up to one keyframe interval further behind. That also about doubles the freeze at a break (spool-4): 7 to 14 s for one of 5 s, where it was 3 to 4 s. The fix stays, since most such joins fail without it.
 
 **What is open.** A cache may answer with a playlist from another moment than the index's. Chromium sends the headers by which it is recognised only over HTTPS and to the local machine. Groups of over 17 s do not fit the window.
 With several layers, the player changes layer at a segment without a keyframe, and fails (spool-3). Offering it one layer was not tried.
-A break of 5 s still froze two of six such players for 7 and 9 s, where 14 of 17 had frozen for 7 to 14 s. That is not traced, and has no test.
+Ending the lag at a break was tried, and undone. One reload then brought four segments, and 10 of 19 players skipped a keyframe and died (spool-10). Two packagers also disagreed on where a break was (spool-11). The longer freeze has no test.
 
 **Test.** `TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne` in `internal/packager/hls`. `TestEveryOfferedLayerCanBeChangedToAtEverySegment` is expected to fail.
 

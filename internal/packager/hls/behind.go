@@ -1,10 +1,8 @@
 package hls
 
-import "fmt"
-
 // Chromium's own player begins a fixed number of segments before a live playlist's end, and fails if there is no keyframe.
 // So its index names playlists that stay as many segments behind the newest as it takes to put one there. That number
-// holds until the next break, so its playlists never go back, and a cache needs only a few copies of them.
+// holds for as long as the player runs, so its playlists never go back, and a cache needs only a few copies of them.
 
 const (
 	// nativeStart is how many whole segments before the end that player begins.
@@ -48,9 +46,6 @@ func (s *Stream) sinceBreak(r Rendition) window {
 	}
 	return w
 }
-
-// Stretch names the time since the sender began, left, or came back from a pause.
-func (s *Stream) Stretch() string { return fmt.Sprintf("%d-%t", s.steadyFrom, s.Live()) }
 
 // behind leaves out the newest segments, as far as the rest can be played.
 func (w window) behind(segments int) window {

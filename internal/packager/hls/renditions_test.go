@@ -244,9 +244,9 @@ func TestABrowsersOwnPlayerWaitsFromTheFirstFrameAfterAPause(t *testing.T) {
 func TestABrowsersOwnPlayerBeginsAtAKeyframeBetweenTwoSenders(t *testing.T) {
 	p := newPackager("")
 	p.addAll(sent(1, 10*time.Second, 0, 17))
-	behind, stretch := p.BehindForKeyframe(), p.Stretch()
-	if p.End(mono.Start); behind == 0 || p.BehindForKeyframe() != behind || p.Stretch() == stretch {
-		t.Errorf("it stays %d segments behind in stretch %s, after %d in %s", p.BehindForKeyframe(), p.Stretch(), behind, stretch)
+	behind := p.BehindForKeyframe()
+	if p.End(mono.Start); behind == 0 || p.BehindForKeyframe() != behind {
+		t.Errorf("it stays %d segments behind, after %d", p.BehindForKeyframe(), behind)
 	}
 }
 
