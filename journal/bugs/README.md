@@ -95,6 +95,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
+- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
@@ -607,6 +608,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A deleted recording is called unavailable once a packager has left](deleted-recording-called-unavailable.md)
 - [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
 - [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
+- [A backup that is copied in between two senders drops the latest take](restore-between-senders-drops-a-take.md)
 - [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
 - [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
 - [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)

@@ -214,3 +214,78 @@ func TestAnEndedRecordingMayLackFilesInItsMiddleOnlyIfItWentOnWithoutThem(t *tes
 		}
 	}
 }
+
+// send records all segments of a sender, which then leaves.
+func (r *rig) send(segments []*hls.Segment) {
+	r.add(segments...)
+	r.recorder.End(game)
+	synctest.Wait()
+}
+
+func TestABackupThatIsCopiedInBetweenTwoSendersLosesNoTake(t *testing.T) {
+	for _, layers := range []media.TrackID{1, 2} {
+		for _, swept := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				sender := func(ordinal int64, layers media.TrackID) []*hls.Segment {
+					from := float64(20 * ordinal)
+					frames := trackOf(ordinal, media.Audio, from, from+6)
+					for layer := range layers {
+						frames = append(frames, trackOf(ordinal, layer, from, from+6)...)
+					}
+					return packaged(frames)
+				}
+				r, backup, orderly := newRig(t), t.TempDir(), t.TempDir()
+				old, before, after := slices.Concat(sender(1, 1), sender(2, 1)), sender(3, layers), sender(4, layers)
+				record(t, backup, old)
+				record(t, orderly, slices.Concat(old, before, after))
+				r.send(before)
+				copyFiles(folderOf(backup, game), folderOf(r.disk, game))
+				if time.Sleep(rememberFor - time.Minute); swept {
+					r.recorder.sweep(t.Context(), time.Unix(1, 0))
+				}
+				r.send(after)
+				got, want := testkit.Must(Read(r.disk, game)), testkit.Must(Read(orderly, game))
+				if dropped := r.recorder.Stats().Dropped; dropped > 0 || !bytes.Equal(fragmentsOf(t, got), fragmentsOf(t, want)) {
+					t.Errorf("with %d layers (swept: %v), the export has %v of %v, and %d segments are dropped", layers, swept, got.Length(), want.Length(), dropped)
+				}
+			})
+		}
+	}
+}
+
+func TestWhatIsRemovedOnPurposeBetweenTwoSendersIsNoLoss(t *testing.T) {
+	for _, byRetention := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r, first := newRig(t), segmentsOf(1, 2*time.Second, 0, 20)
+			if r.send(first); byRetention {
+				for _, s := range first[:4] {
+					testkit.Must(0, os.Chtimes(filepath.Join(folderOf(r.disk, game), s.Name), time.Time{}, time.Unix(1, 0)))
+				}
+				r.recorder.sweep(t.Context(), time.Unix(2, 0))
+				synctest.Wait()
+			} else {
+				testkit.Must(0, os.RemoveAll(folderOf(r.disk, game)))
+			}
+			r.send(segmentsOf(2, 2*time.Second, 30, 40))
+			if dropped, listed := r.recorder.Stats().Dropped, r.listed()[first[0].Name]; dropped > 0 || listed {
+				t.Errorf("by retention (%v): %d segments are dropped, and the first is listed: %v", byRetention, dropped, listed)
+			}
+		})
+	}
+}
+
+func TestABackupThatIsCopiedInAfterTheLastSenderLosesNoTake(t *testing.T) {
+	if testkit.ExpectFailure(t, "the recording has 1 of 2 takes") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		r, backup := newRig(t), t.TempDir()
+		record(t, backup, segmentsOf(1, 2*time.Second, 0, 6))
+		r.send(segmentsOf(2, 2*time.Second, 20, 26))
+		copyFiles(folderOf(backup, game), folderOf(r.disk, game))
+		time.Sleep(time.Minute)
+		if takes := len(testkit.Must(r.recorder.Read(game)).takes); takes != 2 {
+			t.Errorf("the recording has %d of 2 takes", takes)
+		}
+	})
+}

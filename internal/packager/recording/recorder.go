@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ const (
 	lossShownFor = 5 * time.Minute
 	// logLossEvery spares the log a line for each frame.
 	logLossEvery = 10 * time.Second
+	// rememberFor is how long the recent segments of a stream that has ended stay in memory for its next sender.
+	rememberFor = time.Hour
 )
 
 var (
@@ -44,6 +47,7 @@ type Recorder struct {
 
 	mu               sync.Mutex
 	queues           map[media.StreamID]*queue
+	ended            map[media.StreamID]endedStream // those that have no queue
 	readers          map[media.StreamID]sharedReader
 	stats            Stats
 	unclaimed        error // why the directory has not been claimed since the start
@@ -56,8 +60,15 @@ type queue struct {
 	sweep   *sweep    // it goes before the jobs, which may be waiting for the room that it frees
 	busyAt  time.Time // when the goroutine began what it is doing; zero if there is no goroutine
 	live    bool      // it has had a segment since its last end
+	doneAt  time.Time // of its latest job
 	problem error     // of the latest write
 	folder  folder    // it belongs to the goroutine
+}
+
+// endedStream is what a stream's next queue takes over from its last. A backup may be copied over the playlists in between.
+type endedStream struct {
+	recent [hls.Renditions][]stored
+	at     time.Time
 }
 
 // job is a segment to store. One without a segment marks the end of the stream.
@@ -79,7 +90,8 @@ type Stats struct {
 func Open(dir string, log *slog.Logger) (*Recorder, error) {
 	r := &Recorder{
 		dir: directory{path: dir, onDiskOf: onDiskOf}, log: log, sync: (*os.File).Sync, limit: maxQueuedBytes,
-		closed: make(chan struct{}), queues: map[media.StreamID]*queue{}, readers: map[media.StreamID]sharedReader{}, unclaimed: errHung,
+		closed: make(chan struct{}), unclaimed: errHung,
+		queues: map[media.StreamID]*queue{}, ended: map[media.StreamID]endedStream{}, readers: map[media.StreamID]sharedReader{},
 	}
 	first := make(chan error, 1)
 	r.writers.Go(func() {
@@ -172,7 +184,8 @@ func (r *Recorder) activate(id media.StreamID) *queue {
 	q := r.queues[id]
 	if q == nil {
 		q = &queue{folder: folder{path: folderOf(r.dir.path, id), sync: r.sync, reader: r.readerOf(id)}}
-		r.queues[id] = q
+		r.queues[id], q.folder.recent, q.doneAt = q, r.ended[id].recent, r.ended[id].at
+		delete(r.ended, id)
 	}
 	if q.busyAt.IsZero() {
 		q.busyAt = time.Now()
@@ -213,6 +226,8 @@ func (r *Recorder) next(id media.StreamID, q *queue) (s *sweep, j job, more bool
 	}
 	if q.busyAt = (time.Time{}); !q.live {
 		delete(r.queues, id)
+		r.ended[id] = endedStream{q.folder.recent, q.doneAt}
+		maps.DeleteFunc(r.ended, func(_ media.StreamID, e endedStream) bool { return time.Since(e.at) > rememberFor })
 	}
 	return nil, j, false
 }
@@ -248,7 +263,7 @@ func (r *Recorder) settle(id media.StreamID, q *queue, err error, mayRetry bool)
 // advance removes a queue's first job, which was done unless there is an error.
 func (r *Recorder) advance(id media.StreamID, q *queue, err error) {
 	done := q.jobs[0].segment
-	q.jobs[0], q.jobs, q.live = job{}, q.jobs[1:], done != nil
+	q.jobs[0], q.jobs, q.live, q.doneAt = job{}, q.jobs[1:], done != nil, time.Now()
 	if done == nil {
 		return
 	}

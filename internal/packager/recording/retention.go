@@ -105,8 +105,10 @@ func (r *Recorder) expire(id media.StreamID, q *queue, s *sweep) {
 // expire deletes what was written before a time. A player may have just read a segment's name, so its
 // file goes one sweep after its entry. But if the disk has no room for the shorter playlists, the files go first.
 func (f *folder) expire(before time.Time, ended bool) error {
-	if err := f.refresh(); err != nil && !isDiskFault(err) {
-		return err
+	if !ended { // nothing is added to an ended recording, which the operator may be restoring
+		if err := f.refresh(); err != nil && !isDiskFault(err) {
+			return err
+		}
 	}
 	whole, err := f.reader.read()
 	if err != nil {
