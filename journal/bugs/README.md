@@ -34,6 +34,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [`revoke` names a node that was drained while a voter was down](voter-misses-a-drain.md)
 - [Chromium's own player goes back 8 s after a sender's pause](native-player-goes-back-after-a-pause.md)
+- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
 
 ## Partly fixed
 
@@ -95,7 +96,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
-- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)

@@ -29,6 +29,6 @@ That, and the packets for the other SSRCs, now follow the second takeover, while
 **Tests.** `a-fourth-crash-with-an-idle-line`, `migrate-while-muted`, `migrate-without-a-sender` and `migrate-a-fourth-time-soon` in `internal/sim` each failed 20 of 20 seeds without the fix, and pass 60 with it.
 `edges-fail-in-pairs` lost no session in 120 seeds.
 
-**Review.** A model reviewer who did not write the change read the changed schedules. Both expected failures became checks that must pass, with the same faults and limits.
+**Review.** A model reviewer who did not write the change read the changed schedules. Both expected failures became checks that must pass, with the same faults and limits. The check of repairs in `migrateCrashesInTurn` only moved into a helper.
 
 **From the code, and without a test.** Jumps are counted for the session, and not for each track. A rested track has room for one more. If it twice wakes and loses its edge before it has carried a packet, the viewer can no longer decrypt it.

@@ -29,3 +29,5 @@ That player begins about 6 s after the sender.
 ## The test
 
 `TestChromiumsOwnPlayerGetsThreeWholeSegmentsOfANewStream` in `internal/packager`, and `TestABrowsersOwnPlayerBeginsAfterTheLatestBreak` and `TestABrowsersOwnPlayerBeginsInStepThoughTheSoundBeganFirst` in `internal/packager/hls`.
+
+**Review.** A model reviewer who did not write the change read `TestABrowsersOwnPlayerBeginsAtAKeyframeBetweenTwoSenders`. It lost only its check of a function that was removed with [a try that was undone](native-player-cannot-join-long-groups.md).

@@ -100,3 +100,5 @@ And while a neighbour is paused, an edge's calls to other nodes grow from about 
 
 **Tests.** `edge-fails-in-a-rush`, `TestMoversAtOneDoorGoBeforeTheCrowdsAtOthers`, `TestHowLongAnOfferIsHeld`, `TestTimeInLineIsNotTakenForALongPath` and `TestOffersWithoutASeatConnectOnlyAsFarAsThePathIsProven`.
 `TestAnAnswerSaysHowLongItsOfferWasHeld` in `node` covers the header. `TestKnownIssues/an-edge-heals-under-a-flood` is expected to fail.
+
+**Review.** A model reviewer who did not write the change read the tests of these last fixes. They only add cases, and `medley`'s expected failure is as it was. The new `edge-heals-in-a-rush` runs only as an expected failure, and also excuses long gaps and refused failovers.
