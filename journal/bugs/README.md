@@ -35,6 +35,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`revoke` names a node that was drained while a voter was down](voter-misses-a-drain.md)
 - [Chromium's own player goes back 8 s after a sender's pause](native-player-goes-back-after-a-pause.md)
 - [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
+- [A path that narrows behind a short queue sheds viewers who fit](short-queue-sheds-viewers-who-fit.md)
 
 ## Partly fixed
 
