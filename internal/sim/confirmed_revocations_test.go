@@ -28,6 +28,8 @@ func init() {
 	schedules["revocations-drained-node"] = schedule{aNodeThatWasDrainedAndStoppedIsNotNamed, 1}
 	schedules["revocations-missed-drain"] = schedule{aNodeIsDrainedWhileAVoterIsDown, 0}
 	knownIssues["a-voter-misses-a-drain"] = knownIssue{"revocations-missed-drain", `a drained node was named`, 1, 1}
+	schedules["revocations-lone-start"] = schedule{anEdgeWithoutADiskStartsCutOff, 0}
+	knownIssues["a-node-without-a-disk-starts-cut-off"] = knownIssue{"revocations-lone-start", `the cut-off node accepts a revoked token`, 1, 3}
 	schedules["revocations-long-list"] = schedule{aLongListIsNotSentAgain, 1}
 }
 
@@ -300,5 +302,20 @@ func aNodeIsDrainedWhileAVoterIsDown(w *world) {
 	time.Sleep(10 * time.Second)
 	if confirmed := must(w.revoke(w.origins[0], false, "ann")); slices.Contains(confirmed.Unreached, w.edges[1].name) {
 		w.failf("a drained node was named")
+	}
+}
+
+func anEdgeWithoutADiskStartsCutOff(w *world) {
+	w.startKeepingRevocations(func(config *node.Config) {
+		if slices.Contains(config.Role, "edge") {
+			config.StateDir = ""
+		}
+	})
+	must(w.revoke(w.origins[0], false, "ann"))
+	w.kill(w.edges[0])
+	w.boot(w.edges[0])
+	w.cut(w.edges[0], nodes)
+	if time.Sleep(5 * time.Second); w.accepts(w.edges[0], "ann") {
+		w.failf("the cut-off node accepts a revoked token")
 	}
 }

@@ -107,6 +107,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
+- [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
 
 ## Fixed
 
@@ -613,4 +614,3 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
 - [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
 - [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)
-- [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)

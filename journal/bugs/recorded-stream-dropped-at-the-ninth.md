@@ -1,7 +1,7 @@
 # A recorder drops a new stream as the fleet passes 8 streams
 
 Ids: desk-9
-State: fixed
+State: partly fixed
 Found by: a model tester, on the operator's tools
 
 ## How it showed
@@ -19,6 +19,10 @@ It subscribes at the first frame, which left 2 of 17 starts with a count. A run 
 ## The cost
 
 The tree can still drop a stream before the subscription has reached the parents. Frames are lost, and counted, if a keyframe comes just then.
+
+## What remains
+
+A model tester of the fix still had a count in 12 of 39 starts. The six recordings that it inspected lacked no picture, and at most their first 40 ms of sound. That was not traced, and has no test.
 
 ## The test
 

@@ -10,4 +10,4 @@ Found by: a model tester of recent fixes
 
 **Cause.** By reading only: under heavy loss, the first cut understates the path, and `Controller.shed` acts on it at once. [The fix for a deep queue](narrowing-before-a-keyframe-sheds.md) does not cover that, and no other was tried.
 
-**Test.** There is none.
+**Test.** `TestKnownIssues/a-short-queue-sheds-viewers-who-fit`, whose schedule shows it in 2 seeds of 6. We have not shown that its cause is the same.

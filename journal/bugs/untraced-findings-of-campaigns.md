@@ -29,5 +29,4 @@ That tester and two others left these leads, none of which was traced:
 - With every edge stopped, the player once did not fall back to HLS. A jump of a commentary's timestamps once froze the main video for 3.8 s.
 - SRT losses that hit every keyframe are reported as `unsupported-codec`. One drain took 12 s while a viewer had an ended stream.
 
-Testers of the later fixes left three more. A packager with `--record-only` counted a loss in 12 of 39 starts as its fleet passed 8 streams, where at most 40 ms of sound were missing; the author of that bug's fix had 0 of 27.
-Only 14 of 38 sessions were covered 6 to 8 s after a cut of half a second. One newcomer waited 4.3 s during two faults.
+Testers of the later fixes left two more. Only 14 of 38 sessions were covered 6 to 8 s after a cut of half a second. One newcomer waited 4.3 s during two faults.
