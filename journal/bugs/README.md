@@ -23,7 +23,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
-- [A growing replay changes its gaps when the sound returns before the video](replay-lists-gaps-for-an-open-segment.md)
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
@@ -97,6 +96,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
+- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
+- [A take's last pictures lengthen a silence that the replay has listed](late-pictures-lengthen-a-listed-silence.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
@@ -611,6 +612,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
 - [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
 - [A backup that is copied in between two senders drops the latest take](restore-between-senders-drops-a-take.md)
+- [A growing replay changes its gaps when the sound returns before the video](replay-lists-gaps-for-an-open-segment.md)
 - [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
 - [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
 - [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)

@@ -1,7 +1,7 @@
 # A growing replay changes its gaps when the sound returns before the video
 
 Ids: spool-7
-State: open
+State: fixed
 Found by: a model tester, on recent fixes
 
 ## How it showed
@@ -14,12 +14,12 @@ The sound's return begins a new take, so the old one is listed as whole. Its las
 
 ## The fix
 
-None was tried.
+A take's video counts as growing until a later take has pictures or another sender. That alone still changed an entry of a layer that stayed away after another had returned. So such a layer's last segment is marked as late, as it is within one take.
 
 ## The cost
 
-None.
+While the video is away, its growing replay waits at the last stored picture, and no longer at the end of that take.
 
 ## The test
 
-`TestAGrowingReplayChangesNoEntryWhenTheSoundReturnsBeforeTheVideo` in `internal/packager/recording` is expected to fail.
+`TestAGrowingReplayChangesNoEntryWhenTheSoundReturnsBeforeTheVideo` in `internal/packager/recording`.

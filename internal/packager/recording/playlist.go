@@ -28,15 +28,14 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 		return p
 	}
 	for i, t := range r.takes {
-		growing := !ended && i == len(r.takes)-1
-		if growing && t.end-t.start < storedWithin {
+		if !ended && i == len(r.takes)-1 && t.end-t.start < storedWithin {
 			break // a segment with an earlier start may still come
 		}
 		segments := r.listing(i, rendition, ended)
 		if len(segments) == 0 && t.needsStills(rendition) && !ended {
 			break // a later take may bring the picture that fills this one
 		}
-		if entries := t.entries(rendition, segments, growing); len(entries) > 0 {
+		if entries := t.entries(rendition, segments, !ended && r.mayGrow(i, rendition)); len(entries) > 0 {
 			entries[0].Discontinuity = i > 0
 			p.Entries = append(p.Entries, entries...)
 		}
@@ -44,9 +43,18 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 	return p
 }
 
+// mayGrow reports whether a take of a recording that has not ended can get another segment of a rendition.
+// The sound alone may have begun later takes, and the segment in which the video stopped stays open until that returns or its sender leaves.
+func (r *Recording) mayGrow(index int, rendition hls.Rendition) bool {
+	t := &r.takes[index]
+	return !slices.ContainsFunc(r.takes[index+1:], func(later take) bool {
+		return !rendition.IsVideo() || later.picturesEnd() != 0 || later.publication != t.publication
+	})
+}
+
 // listing returns the segments that a rendition has in one take of a replay.
 func (r *Recording) listing(take int, rendition hls.Rendition, ended bool) []stored {
-	switch t, growing := &r.takes[take], !ended && take == len(r.takes)-1; {
+	switch t, growing := &r.takes[take], !ended && r.mayGrow(take, rendition); {
 	case !rendition.IsVideo():
 		return t.sound(rendition, growing)
 	case !t.needsStills(rendition):

@@ -256,18 +256,45 @@ func replayedPictures(t *testing.T, tracks ...[]*media.Frame) (pictures [2]int) 
 }
 
 func TestAGrowingReplayChangesNoEntryWhenTheSoundReturnsBeforeTheVideo(t *testing.T) {
-	if testkit.ExpectFailure(t, "a listed gap has changed") {
+	for _, layersReturnAt := range [][]float64{{36}, {60}, {36, 36}, {36, 44}, {44, 36}, {36, 60}} { // 60 is never
+		frames := slices.Concat(trackOf(1, media.Audio, 0, 20), trackOf(1, media.Audio, 32, 50))
+		for layer, at := range layersReturnAt {
+			frames = slices.Concat(frames, trackOf(1, media.TrackID(layer), 0, 9), trackOf(1, media.TrackID(layer), at, 50))
+		}
+		dir := t.TempDir()
+		f := testkit.Must(openFolder(dir, game, noSync))
+		listed := make([][]hls.Entry, len(layersReturnAt))
+		for _, s := range packaged(frames) {
+			testkit.Must(0, f.store(s))
+			for layer := range listed {
+				now := testkit.Must(Read(dir, game)).Playlist(hls.Rendition(layer), false).Entries
+				for i, entry := range listed[layer] {
+					if i >= len(now) || !reflect.DeepEqual(now[i], entry) {
+						t.Errorf("if the layers return at %v, a listed %s of layer %d has changed", layersReturnAt, cmp.Or(entry.Name, "gap"), layer)
+					}
+				}
+				listed[layer] = now
+			}
+		}
+		if slices.Min(layersReturnAt) < 50 && !slices.ContainsFunc(listed[0], func(e hls.Entry) bool { return e.Discontinuity }) {
+			t.Errorf("if the layers return at %v, the replay never reaches the second take", layersReturnAt)
+		}
+	}
+}
+
+func TestAGrowingReplayKeepsItsSilenceWhenATakesLastPicturesAreStoredLate(t *testing.T) {
+	if testkit.ExpectFailure(t, "the listed silence-.* has changed") {
 		return
 	}
 	dir := t.TempDir()
 	f := testkit.Must(openFolder(dir, game, noSync))
 	var listed []hls.Entry
-	for _, s := range packaged(trackOf(1, 0, 0, 9), trackOf(1, media.Audio, 0, 20), trackOf(1, media.Audio, 32, 50), trackOf(1, 0, 36, 50)) {
+	for _, s := range packaged(trackOf(1, 0, 0, 11), trackOf(1, media.Audio, 0, 9), trackOf(1, media.Audio, 24, 50), trackOf(1, 0, 40, 50)) {
 		testkit.Must(0, f.store(s))
-		now := testkit.Must(Read(dir, game)).Playlist(0, false).Entries
+		now := testkit.Must(Read(dir, game)).Playlist(hls.Opus, false).Entries
 		for i, entry := range listed {
 			if i >= len(now) || !reflect.DeepEqual(now[i], entry) {
-				t.Fatalf("a listed %s has changed", cmp.Or(entry.Name, "gap"))
+				t.Fatalf("the listed %s has changed", entry.Name)
 			}
 		}
 		listed = now

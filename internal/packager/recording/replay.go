@@ -27,14 +27,15 @@ type Recording struct {
 
 // take is a stretch of one publication, with no long break.
 type take struct {
-	number     int
-	start, end media.Position
-	ahead      media.Position // of the time of day, at its start
-	endedAt    time.Time
-	trimmed    bool                           // retention may have taken its start
-	listedFrom [hls.Renditions]media.Position // as in expired
-	onlyGaps   [hls.Renditions]bool           // likewise
-	segments   [hls.Renditions][]stored
+	number      int
+	publication media.PublicationName
+	start, end  media.Position
+	ahead       media.Position // of the time of day, at its start
+	endedAt     time.Time
+	trimmed     bool                           // retention may have taken its start
+	listedFrom  [hls.Renditions]media.Position // as in expired
+	onlyGaps    [hls.Renditions]bool           // likewise
+	segments    [hls.Renditions][]stored
 }
 
 // set gives the take a rendition's segments, which it may share with others.
@@ -89,7 +90,7 @@ func takesOf(segments [hls.Renditions][]stored) (ordered []take) {
 				n++
 			}
 			if takes[number] == nil {
-				takes[number] = &take{number: number}
+				takes[number] = &take{number: number, publication: rest[0].publication}
 			}
 			takes[number].set(r, rest[:n])
 			rest = rest[n:]

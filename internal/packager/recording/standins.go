@@ -71,7 +71,7 @@ func (f *folder) comesLate(layer hls.Rendition, s stored) bool {
 	return layer.IsVideo() && slices.ContainsFunc(standIns[layer], func(other hls.Rendition) bool {
 		last := f.playlists[other].last
 		paused := s.end-s.start > hls.MaxSegmentLength && last.framesEnd() > s.framesEnd()+hls.MinLayerPause
-		return last.take == s.take && (paused || last.framesEnd() >= s.start+storedWithin)
+		return last.take >= s.take && last.publication == s.publication && (paused || last.framesEnd() >= s.start+storedWithin)
 	})
 }
 
