@@ -74,12 +74,17 @@ func (v *viewer) wakeTracks(now mono.Time) {
 		s := &v.streams[i]
 		if s.sound != nil && s.sound.rests && s.hasSound(now) {
 			s.sound.rests = false
-			v.migration.cover.Outdated()
+			v.noteWaking(now)
 		}
 		if s.videoRests && s.hasPicture() {
-			s.videoRests, v.migration.exercises = false, 0
-			v.migration.cover.RecallJumps(now) // its RTX has yet to follow those from before its rest
-			v.migration.cover.Outdated()
+			s.videoRests = false
+			v.noteWaking(now)
 		}
 	}
+}
+
+func (v *viewer) noteWaking(now mono.Time) {
+	v.migration.exercises = 0
+	v.migration.cover.RecallJumps(now) // the track has yet to follow those from before its rest
+	v.migration.cover.Outdated()
 }

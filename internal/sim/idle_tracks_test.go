@@ -17,6 +17,7 @@ func init() {
 	schedules["migrate-a-fourth-time-soon"] = schedule{migrateAFourthTimeSoon, 6}
 	schedules["migrate-with-sound-alone"] = schedule{migrateWithSoundAlone, 4}
 	schedules["migrate-after-a-rest"] = schedule{migrateAfterARest, 4}
+	schedules["migrate-after-a-brief-unmute"] = schedule{migrateAfterABriefUnmute, 10}
 	addKnownIssue("four-crashes-without-a-picture", fourCrashesWithoutAPicture, `was not taken over`)
 }
 
@@ -24,12 +25,7 @@ func init() {
 func migrateWhileMuted(w *world) {
 	w.startMigrating(3, func(l *layout) { l.doors = 1 })
 	crowd, began := w.seatOn(w.edges[0], 1), now()
-	client := httpClient(w.newClient(simnet.Path{Delay: time.Millisecond}))
-	choose := func(choice string) {
-		if status, reply := w.askAbout(crowd[0], client, w.frontDoors[0], http.MethodPatch, choice, http.Header{"Content-Type": {"application/json"}}); status/100 != 2 {
-			w.failf("%s got %d: %s", choice, status, reply)
-		}
-	}
+	choose := w.chooser(crowd[0])
 	choose(`{"mute":[true]}`)
 	w.crashInTurn(crowd[0], between(w, lease.MaxJumps, 2*lease.MaxJumps))
 	choose(`{"mute":[false]}`)
@@ -38,7 +34,33 @@ func migrateWhileMuted(w *world) {
 	w.expectGaps(crowd, now()-time.Second, videoGap, bystanderGap)
 }
 
-// migrateWithoutASender does the same while nobody sends the viewer's stream.
+func (w *world) chooser(v *watcher) func(choice string) {
+	client := httpClient(w.newClient(simnet.Path{Delay: time.Millisecond}))
+	return func(choice string) {
+		if status, reply := w.askAbout(v, client, w.frontDoors[0], http.MethodPatch, choice, http.Header{"Content-Type": {"application/json"}}); status/100 != 2 {
+			w.failf("%s got %d: %s", choice, status, reply)
+		}
+	}
+}
+
+// migrateAfterABriefUnmute wakes a resting sound too briefly for it to carry a packet.
+func migrateAfterABriefUnmute(w *world) {
+	w.startMigrating(3, func(l *layout) { l.doors = 1 })
+	crowd := w.seatOn(w.edges[0], 1)
+	w.expectReadableIndexes()
+	time.Sleep(time.Second)
+	choose := w.chooser(crowd[0])
+	for range 2 {
+		choose(`{"mute":[true]}`)
+		time.Sleep(2 * time.Second)
+		w.crashInTurn(crowd[0], lease.MaxJumps-1)
+		choose(`{"mute":[false]}`)
+	}
+	time.Sleep(2 * time.Second)
+	w.expectGaps(crowd, now()-time.Second, videoGap, bystanderGap)
+}
+
+// migrateWithoutASender is like migrateWhileMuted, while nobody sends the viewer's stream.
 func migrateWithoutASender(w *world) {
 	w.startMigrating(3)
 	crowd, left := w.seatOn(w.edges[0], 1), now()

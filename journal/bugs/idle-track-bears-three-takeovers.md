@@ -16,13 +16,14 @@ That, and the packets for the other SSRCs, now follow the second takeover, while
 
 **Cost.** When a track wakes, its session waits for one round trip to the backups. Each stream has four extra packets after every second takeover, where it was every third.
 
-**Three regressions of the fix,** found by a model tester, are mended.
+**Four faults of the fix,** found by model testers, are mended.
 
 | Find | What went wrong | Now | Test |
 |---|---|---|---|
 | redo-1 | The RTX of a video that had rested still owed two jumps, so after two more no repair could be decrypted | Waking brings the count of jumps back | `migrate-after-a-rest` |
 | redo-2 | An edge of 0.7.0 made resting tracks jump, while the session counted as covered | No track is put to rest within 10 minutes of a call from such an edge. The old limit of three then holds, and the session counts as uncovered | `TestNoTrackRestsBesideAnEdgeThatWouldMakeItJump` |
 | redo-3 | Sound waited for a resting video to find its place on the timeline, which it never did | A resting video is placed too | `migrate-with-sound-alone` |
+| final-2 | Sound that woke too briefly to carry a packet had its jumps forgotten, and was lost after two more | It gets the count back too | `migrate-after-a-brief-unmute` |
 
 **The limit that remains.** A session is uncovered for a moment if its second and third takeovers follow each other before its video has played for a second. `TestKnownIssues/four-crashes-without-a-picture` shows it.
 
