@@ -170,7 +170,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [The scenarios that the second sweep left open](third-sweep.md)
 - [The event and the breadth test at 400,000 viewers, with backups](four-hundred-thousand.md)
 - [The outside check](outside-check.md)
-- [The figures of this release, run by run](final-figures.md)
+- [The figures of 0.7.0, run by run](final-figures.md)
+- [The last checks of 0.7.1](last-checks.md)
 
 ## Tests and code
 

@@ -35,6 +35,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Chromium's own player goes back 8 s after a sender's pause](native-player-goes-back-after-a-pause.md)
 - [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
 - [A path that narrows behind a short queue sheds viewers who fit](short-queue-sheds-viewers-who-fit.md)
+- [A take's last pictures lengthen a silence that the replay has listed](late-pictures-lengthen-a-listed-silence.md)
 
 ## Partly fixed
 
@@ -96,8 +97,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
-- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
-- [A take's last pictures lengthen a silence that the replay has listed](late-pictures-lengthen-a-listed-silence.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
@@ -109,6 +108,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
 - [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
+- [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
 
 ## Fixed
 
@@ -191,7 +191,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [After two blocked viewers, an edge granted a crowd more sessions than it had seats](blocked-viewers-mislead-doors.md)
 - [A sender came and went unreported while an origin was silent](brief-sender-has-no-webhook.md)
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
-- [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
 - [The Varnish rules refuse a Bearer token](cache-drops-bearer-tokens.md)
 - [The Varnish rules refuse replays while no origin runs](cache-refuses-replays-without-an-origin.md)
 - [Behind a deep queue, catching up kept the fleet dark](catching-up-fills-a-queue.md)

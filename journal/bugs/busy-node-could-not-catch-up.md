@@ -2,7 +2,7 @@
 
 Ids: crowd-7 of f187c207
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester of crowds and many streams
 
@@ -14,6 +14,8 @@ Found by: a model tester of crowds and many streams
 
 **Cost.** Larger bursts from a parent to a busy child. The pace still falls when they are lost or queued.
 
-**Result.** With real processes and a cut relay, none of 100 recordings lacked a picture, in one run.
+**Result.** With real processes and a cut relay, none of 100 recordings lacked a picture in the first run.
+
+**What remains.** At 21062215, two of four runs lost up to 0.4 s in one or two of the 100 recordings. Other scripts ran on the machine meanwhile. There was no time to trace that, and no test shows it.
 
 **Tests.** `TestABusyNodeLosesNoFrameWhenItsRelayDies` in `sim/treesim`. No test covers the packager's rule alone.

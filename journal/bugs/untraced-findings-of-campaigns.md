@@ -30,3 +30,5 @@ That tester and two others left these leads, none of which was traced:
 - SRT losses that hit every keyframe are reported as `unsupported-codec`. One drain took 12 s while a viewer had an ended stream.
 
 Testers of the later fixes left two more. Only 14 of 38 sessions were covered 6 to 8 s after a cut of half a second. One newcomer waited 4.3 s during two faults.
+
+[Ten campaigns on the final code](../last-checks.md#a-record-with-fresh-seeds) have further findings that were not traced.
