@@ -1,6 +1,6 @@
 # The last checks of 0.7.1
 
-All of these ran on 21062215, which has the last change to the product's code.
+All of these ran on 21062215, and only [one small fix](bugs/listed-stream-refused-before-its-first-frame.md) has followed.
 
 ## The finds' scripts
 

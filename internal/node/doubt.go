@@ -45,6 +45,7 @@ func (e knowingEdge) Watch(request signal.WatchRequest) (signal.Grant, error) {
 			streams[i] = id(wanted.Stream)
 		}
 		e.node.lowest().Fetch(streams, func(stream media.StreamID) bool { return e.Live(stream) != nil })
+		awaitFirstFrame(e, streams)
 		if err := e.checkFetched(streams); err != nil && !request.Partial {
 			return signal.Grant{}, err
 		}

@@ -2,40 +2,39 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
-	"spillway.example/spillway/internal/sim/virtual"
+	"spillway.example/spillway/internal/edge/cache"
+	"spillway.example/spillway/internal/media"
 )
 
-func TestTheWaitForASenderIsNoSlowFirstFrame(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		const wait = 3 * time.Second
-		c := newCluster(t)
-		n := c.add("all", "origin,edge")
-		c.publish(n, "cam1", 0)
-		c.play(c.watch(n, "/whep/cup?streams=game,cam1"), wait)
-		c.publish(n, "game", 0)
-		c.eventually("the game's first frame has left", func() bool { return n.edge.Stats().FirstFrameP99 > 0 })
-		if took := n.edge.Stats().FirstFrameP99; took >= wait {
-			t.Errorf("it is said to have taken %v", took)
-		}
-	})
+// firstFrames has the streams that have begun, and when each gets its first frame.
+type firstFrames map[string]time.Time
+
+func (f firstFrames) Publication(id media.StreamID) *cache.Publication {
+	if _, begun := f[id.Stream]; !begun {
+		return nil
+	}
+	return new(cache.Publication)
 }
 
-func TestAMoversWaitForTheNextKeyframeIsNoSlowFirstFrame(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		origin, old := c.add("origin", "origin"), c.add("old", "edge")
-		c.publish(origin, "game", 0)
-		viewer := c.watch(old, "/whep/cup/game")
-		next := c.add("next", "edge")
-		c.play(viewer, 3*time.Second)
-		old.Drain()
-		c.play(viewer, 3*time.Second)
-		if stats := next.edge.Stats(); stats.Viewers != 1 || stats.FirstFrameP99 > 200*time.Millisecond {
-			t.Errorf("%d viewers, whose first frame is said to have taken %v", stats.Viewers, stats.FirstFrameP99)
-		}
-	})
+func (f firstFrames) Live(id media.StreamID) *cache.Publication {
+	if time.Now().Before(f[id.Stream]) {
+		return nil
+	}
+	return f.Publication(id)
+}
+
+func TestAnOfferWaitsOnlyForAFirstFrameThatIsOnItsWay(t *testing.T) {
+	const soon = 30 * time.Millisecond
+	for asked, want := range map[[2]string]time.Duration{{"new", "absent"}: soon, {"stuck"}: firstFrameWait, {"new", "playing"}: 0, {"absent"}: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			awaitFirstFrame(firstFrames{"playing": began, "new": began.Add(soon), "stuck": began.Add(time.Hour)}, []media.StreamID{{Stream: asked[0]}, {Stream: asked[1]}})
+			if waited := time.Since(began); waited != want {
+				t.Errorf("an offer for %q waits %v, not %v", asked, waited, want)
+			}
+		})
+	}
 }

@@ -112,6 +112,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A stream was listed a moment before an offer for it could be granted](listed-stream-refused-before-its-first-frame.md)
 - [A crowd doubles on a path that its requests fill](crowd-doubles-beside-its-requests.md)
 - [A door says `full` for an estimate's last seat](full-for-an-estimates-last-seat.md)
 - [A slowed edge sheds twice for one overload](shed-twice.md)
