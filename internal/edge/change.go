@@ -93,6 +93,7 @@ func (e *Edge) RelistBackups(ctx context.Context, session, fragment string) (str
 	if e.backups != nil {
 		candidates := v.migration.cover.Reintroduce(v.session.Local().Credentials, v.session.Peer(), v.session.RestartedFrom())
 		fragment = new(offer.Viewer).WithBackups(fragment, candidates)
+		v.leaveTimeFor(candidates)
 	}
 	return fragment, v.change(ctx, func(mono.Time) {})
 }

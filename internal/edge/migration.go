@@ -94,9 +94,17 @@ func (e *Edge) ListBackups(grant *signal.Grant) {
 	}
 	names, candidates := v.migration.cover.Introduce(d, viewing, v.describeOverlap().Partner)
 	grant.Backups, grant.Answer = names, viewing.Offer.WithBackups(grant.Answer, candidates)
+	v.leaveTimeFor(candidates)
 	if len(names) > 0 && !v.client.overlaps && !d.Remote.Passive {
 		v.migration.holdsHandshake = true
 		v.session.HoldHandshake()
+	}
+}
+
+// leaveTimeFor keeps the client from selecting this edge before it has checked the backups that it is about to be told of.
+func (v *viewer) leaveTimeFor(backups [][]transport.Candidate) {
+	if wait := backup.CandidateTime(v.session.Peer()); wait > 0 && len(backups) > 0 {
+		v.session.DelayAnswers(wait)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"regexp"
 	"testing"
+	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
@@ -33,5 +34,25 @@ func TestBackupsFindAPionClientThatConnectedBeforeCheckingThem(t *testing.T) {
 		f.open(f.token(token.Watch, "cup"), dial.Options{}, func(a *dial.Answer) { a.Candidates, a.Backups = a.Candidates[:1], nil })
 		f.awaitCovered(f.edges[0])
 		f.drain(0)
+	})
+}
+
+// Pion checks none of the candidates that it adds after a pair has succeeded.
+func TestAnEdgeLeavesAPionClientTimeToCheckItsBackups(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		f := newMigratingFleet(t)
+		timeToConnect := func() time.Duration {
+			granted := f.ask(f.token(token.Watch, "cup"), "?edge=near-1", dial.Options{})
+			time.Sleep(time.Second) // so the wait cannot be counted from the answer
+			began := time.Now()
+			t.Cleanup(testkit.Must(granted.Connect(t.Context(), ample)).Abandon)
+			return time.Since(began)
+		}
+		usual := timeToConnect()
+		f.web = &http.Client{Transport: pionOffers{http.DefaultTransport}}
+		if longer := timeToConnect() - usual; longer < 40*time.Millisecond || longer > 100*time.Millisecond {
+			t.Errorf("Pion's first check waited %v longer than another client's", longer)
+		}
 	})
 }

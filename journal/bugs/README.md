@@ -8,176 +8,144 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
+- [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
-- [A migrated viewer misses a keyframe that a reconnecting one gets](migrant-misses-a-keyframe.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
+- [A take's last pictures lengthen a silence that the replay has listed](late-pictures-lengthen-a-listed-silence.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
+- [A migrated viewer misses a keyframe that a reconnecting one gets](migrant-misses-a-keyframe.md)
+- [Chromium's own player goes back 8 s after a sender's pause](native-player-goes-back-after-a-pause.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
-- [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
-- [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
-- [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
+- [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
+- [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
+- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
+- [A path that narrows behind a short queue sheds viewers who fit](short-queue-sheds-viewers-who-fit.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
+- [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
+- [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
-- [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
-- [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [`revoke` names a node that was drained while a voter was down](voter-misses-a-drain.md)
-- [Chromium's own player goes back 8 s after a sender's pause](native-player-goes-back-after-a-pause.md)
-- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
-- [A path that narrows behind a short queue sheds viewers who fit](short-queue-sheds-viewers-who-fit.md)
-- [A take's last pictures lengthen a silence that the replay has listed](late-pictures-lengthen-a-listed-silence.md)
 
 ## Partly fixed
 
-- [A damaged packet that reads as an SPS stops the video](stray-sps-stops-video.md)
-- [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
-- [An overstated path freezes viewers when a crowd comes](overstated-path.md)
-- [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)
 - [A path that narrows for a second leaves a few viewers dark for over 3 s](brief-narrowing-darkens.md)
 - [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
 - [One burst of loss in its handshake made a browser leave a healthy edge](burst-in-a-browsers-handshake.md)
 - [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
-- [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
-- [A fleet with 2,000 streams did not recover from saturated cores](saturated-tournament-does-not-recover.md)
-- [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
-- [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
-- [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
+- [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
-- [An edge's death uncovered other edges' sessions for a quarter of a second](new-panel-uncovers-sessions.md)
-- [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
+- [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
+- [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
+- [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
 - [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
+- [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [An edge that serves a stock client in the interim repairs nothing](interim-edge-gets-no-feedback.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
+- [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
+- [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
+- [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
+- [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
 - [Chromium's own player has sound and picture apart](native-player-is-out-of-step.md)
+- [An edge's death uncovered other edges' sessions for a quarter of a second](new-panel-uncovers-sessions.md)
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
 - [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
 - [A zone's only other edge drops sessions that would fit it 2 s later](one-neighbour-drops-sessions.md)
+- [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
+- [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
 - [With every origin down, edges work harder than they did sending](outage-costs-more-than-sending.md)
+- [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
+- [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
+- [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
+- [A post that was repeated with its key during a cut came twice](repeated-post-numbered-twice.md)
 - [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
+- [A fleet with 2,000 streams did not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Some peers fill the send buffer that all share](send-buffer.md)
 - [A crowd of senders stalled the other origins](senders-crowd-stalls-origins.md)
 - [On a path shaped by a token bucket, a full edge never settled](shaped-path-never-settles.md)
+- [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
+- [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [`links/snug` fails in some runs](snug-link.md)
 - [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
 - [Frames that an outage had held up were taken for live](stale-frames-taken-for-live.md)
+- [A damaged packet that reads as an SPS stops the video](stray-sps-stops-video.md)
+- [A backup wins the succession of a session that it has just forgotten](succession-won-for-a-forgotten-session.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
 - [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
 - [A client that crossed a split with a timestamp alone saw pictures again](timestamp-alone-across-a-split.md)
+- [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
-- [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
-- [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
-- [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
-- [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
-- [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
-- [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
 - [The changelog's upgrade step closed the doors of the release before](upgrade-step-closes-old-doors.md)
 - [Origins forgot an ended stream after an hour, and sent wrong webhooks](webhooks-forget-after-an-hour.md)
-- [A post that was repeated with its key during a cut came twice](repeated-post-numbered-twice.md)
-- [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
+- [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
-- [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
-- [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
-- [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
 
 ## Fixed
 
-- [A stream was listed a moment before an offer for it could be granted](listed-stream-refused-before-its-first-frame.md)
-- [A crowd doubles on a path that its requests fill](crowd-doubles-beside-its-requests.md)
-- [A door says `full` for an estimate's last seat](full-for-an-estimates-last-seat.md)
-- [A slowed edge sheds twice for one overload](shed-twice.md)
-- [Viewers freeze again after a path has narrowed](freezes-after-a-narrowing.md)
-- [A dead node left `status` in a rolling restart of the others](lost-node-leaves-the-status.md)
-- [A restart of the only origin brought an older message back as the latest](door-offers-an-old-message.md)
-- [A feed's stall of over 2 s made the gateway kill a healthy ffmpeg](stalled-feed-kills-ffmpeg.md)
-- [A thick SRT feed with a long latency overflowed its buffer](srt-buffer-too-small-for-its-latency.md)
-- [A stream that had signed off paged if its origin stopped before the next scrape](sign-off-dies-with-its-origin.md)
-- [An origin that took long to copy the histories never sent a webhook again](slow-copy-taken-for-a-pause.md)
-- [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
-- [A browser froze a second time after an encoder's stall](second-freeze-after-a-stall.md)
-- [An export that was sent again brought its old timed messages](export-brings-old-messages.md)
-- [A proxy's 404 ended the Go clients and the gateway's feeds](proxy-refusal-ends-clients.md)
-- [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
-- [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
-- [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
-- [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
-- [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
-- [A refused post from an old release's door overtakes a confirmed one](old-door-posts-late.md)
-- [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
-- [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)
-- [A state disk that was read-only stopped a start, and one that was gone took writes](state-disk-is-read-only-or-gone.md)
-- [Giving an origin a state directory dropped its unsent webhooks](state-dir-drops-stored-webhooks.md)
-- [An outage of all origins was reported as a takeover](outage-of-all-origins-has-no-end.md)
-- [A restarted origin did not know the keys of earlier posts](restarted-origin-forgets-post-keys.md)
-- [Viewers entered a publication at a keyframe without the owed messages](later-keyframe-lacks-owed-messages.md)
-- [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)
 - [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)
 - [Both of a gateway's sessions end up at one origin](a-gateways-sessions-share-an-origin.md)
+- [SIGHUP or SIGUSR1 ends an edge's covered sessions](a-hang-up-ends-covered-sessions.md)
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
-- [Doors shun an edge for seconds after viewers can reach it again](mended-edge-is-still-shunned.md)
-- [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
-- [A frame came just over 1 s late when a relay's uplink narrowed](narrowed-relay-makes-a-frame-late.md)
+- [A rush at an empty edge sets its pace to zero, and a shard spins](a-pace-of-zero-spins-a-shard.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
-- [A front door far from the tree never became ready](far-door-is-unfed.md)
-- [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
-- [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)
-- [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
-- [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
-- [A layer that paused while a queue drained came back too early](returning-layer-is-placed-early.md)
-- [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
-- [AAC with a spelled-out layout stayed silent after an outage of SRT](srt-forgot-a-spelled-out-layout.md)
-- [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
-- [A browser's own player waited 4 s for a slow stream's index](slow-stream-held-its-index-back.md)
-- [A ladder restarted ffmpeg at every keyframe](ladder-restarted-at-every-keyframe.md)
+- [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
+- [An edge that has all streams again hands its viewers to a backup that lacks one](a-plan-outlives-its-lack.md)
+- [A replaced sender returns on its old session](a-replaced-sender-returns-on-its-old-session.md)
 - [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)
+- [A return from a replay takes a failover seat](a-return-from-a-replay-takes-a-failover-seat.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
+- [A slow retry displaces a newer sender](a-slow-retry-displaces-a-newer-sender.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
 - [A voter does not know its own host name](a-voter-does-not-know-its-name.md)
+- [A node that had just started knew nothing of absent members](absent-members-unknown.md)
 - [A setting that was added to the watch page's fragment did nothing](added-setting-needs-a-reload.md)
 - [The admin commands fail inside a pod](admin-address-in-brackets.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
 - [A Kubernetes update takes the standby's origin too soon](an-update-outruns-ffmpeg.md)
 - [Five answers differed from the manual](answers-differed-from-the-manual.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
+- [The player's API took no account of a replay](api-ignores-a-replay.md)
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
 - [A session goes to a backup that lacks one of its streams](backup-lacks-a-stream.md)
-- [An edge that has all streams again hands its viewers to a backup that lacks one](a-plan-outlives-its-lack.md)
 - [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
+- [Backups kept a viewer's old address](backups-keep-an-old-address.md)
 - [A session loses its backups for good](backups-lost-for-good.md)
+- [One bad keyframe ends a recording](bad-keyframe-ends-a-recording.md)
 - [A bad line and a restart let a holder back in](bad-line-at-a-start.md)
 - [A healthy edge hands over a viewer whose own link is bad](bad-link-hands-a-viewer-over.md)
 - [Bad paths to some children made a parent shed the healthy ones](bad-paths-shed-the-healthy.md)
@@ -192,8 +160,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [After two blocked viewers, an edge granted a crowd more sessions than it had seats](blocked-viewers-mislead-doors.md)
 - [A sender came and went unreported while an origin was silent](brief-sender-has-no-webhook.md)
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
+- [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [The Varnish rules refuse a Bearer token](cache-drops-bearer-tokens.md)
+- [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
 - [The Varnish rules refuse replays while no origin runs](cache-refuses-replays-without-an-origin.md)
+- [The cache shares one viewer's refusal](cache-shares-one-viewers-refusal.md)
 - [Behind a deep queue, catching up kept the fleet dark](catching-up-fills-a-queue.md)
 - [A certificate that no client accepts gets no warning](certificates-that-clients-reject.md)
 - [A good chain was refused, and a cut one taken](chain-misjudged.md)
@@ -202,38 +173,43 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Another session's check silenced a viewer's address](check-takes-an-address.md)
 - [A choice that was made just before an edge failed was lost](choice-lost-as-an-edge-fails.md)
 - [A clip begins on the lowest layer](clip-begins-on-the-lowest-layer.md)
+- [Closing a segment races with a playlist](closing-a-segment-races-with-a-playlist.md)
 - [A viewer got no reason when its stream turned to a codec that it lacked](codec-turns.md)
+- [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
+- [Two common forms of AAC went on air silent](common-aac-was-silent.md)
 - [A connected sender's long break takes its full time](connected-senders-break-takes-time.md)
+- [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
 - [A door closed a connection under its client's next request](connection-closed-early.md)
 - [The player's controls did not fit a phone](controls-overflow-a-phone.md)
 - [A folder with several takes that is copied back loses what came meanwhile](copied-back-folder-counts-takes-apart.md)
 - [One corrupt SPS led every later keyframe](corrupt-sps-kept.md)
+- [A crowd doubles on a path that its requests fill](crowd-doubles-beside-its-requests.md)
 - [With a spare origin, one cut link left an edge's viewers dark](cut-beside-a-spare-origin.md)
 - [One cut link darkened the stream that still arrived, for viewers of several](cut-darkens-a-viewers-other-streams.md)
 - [One cut link darkened the viewers of a stream that still reached every edge](cut-darkens-other-streams.md)
 - [A cut edge connects a viewer without backups](cut-edge-connects-without-backups.md)
 - [A frame that its sender cut short went out as whole](cut-frame.md)
-- [A restarted packager ends the replay of an event that goes on](restarted-packager-ends-a-replay.md)
-- [A long recording is slow to replay, and loses to a short one](every-request-parses-the-recording.md)
-- [A replay has other numbers while retention rewrites it](sweep-shifts-a-replays-numbers.md)
-- [The first entry of a take changes after it was listed](first-entry-of-a-take-changes.md)
-- [A recording that lacks files is served or exported as if it were whole](missing-files-taken-for-the-truth.md)
 - [A packager without a feed ends a live event's replay](cut-off-packager-ends-a-replay.md)
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
+- [A dead idle origin delayed the webhook of an end](dead-idle-origin-delayed-an-end.md)
 - [A viewer on a nearly dead link counted as frozen only half of the time](dead-link-counted-as-playing.md)
 - [A dead node with another list of voters blocked all requests](dead-rival-voter.md)
 - [A dead encoder was on air or standing by for 30 s](dead-sender-state.md)
 - [An edge that dies just after losing renewals leaves sessions behind](death-after-lost-renewals.md)
 - [Refusals multiply, because decoded structs share their maps](decoded-structs-share-their-maps.md)
+- [A deleted recording is called unavailable once a packager has left](deleted-recording-called-unavailable.md)
 - [A keyframe that a client has discarded is sent again](discarded-keyframe-is-sent-again.md)
 - [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
 - [A door took an edge that held its offer in line for one that did not answer](door-gives-up-an-offer-in-line.md)
+- [A restart of the only origin brought an older message back as the latest](door-offers-an-old-message.md)
 - [A drain across a split showed pictures and sound twice](drain-across-a-split.md)
+- [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
 - [`drain` counted on a recorder that could write nothing](drain-counts-a-failing-recorder.md)
 - [A drain did not warn that stock viewers would find no seat](drain-counts-movers-seats.md)
 - [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)
 - [A drain cut the sound](drain-cuts-sound.md)
+- [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)
 - [A drain ends the sessions of stock clients that are still connecting](drain-ends-connecting-sessions.md)
 - [`drain` does not warn of the last packager](drain-ignores-packagers.md)
 - [`drain` does not warn that the other edges lack packets](drain-ignores-packets.md)
@@ -246,34 +222,47 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A draining node took a sender and then closed it](draining-node-takes-a-sender.md)
 - [Clients drifted away from the address that they were given](drifting-through-doors.md)
 - [The session log says `moved` of sessions that were dropped](dropped-sessions-are-logged-as-moved.md)
+- [An earlier timeline is not recorded](earlier-timeline-is-not-recorded.md)
 - [A session that is handed over before its first frame waits for a new keyframe](early-hand-over-skips-the-cache.md)
 - [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
 - [When the chosen commentary ended, another language played](ended-commentary-gives-way-to-another.md)
 - [Streams that ended together stayed listed](ended-streams-stayed-listed.md)
+- [A long recording is slow to replay, and loses to a short one](every-request-parses-the-recording.md)
+- [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
 - [Retention sets a replay's numbers back to 0](expired-layer-loses-its-numbers.md)
+- [An export that was sent again brought its old timed messages](export-brings-old-messages.md)
+- [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
 - [An export follows a layer that has stopped](export-follows-a-stopped-layer.md)
 - [An export takes damage for a live copy](export-passes-over-damage.md)
 - [A session that migrates in a split also gets a line that says `edge-failed`](false-edge-failed-line.md)
-- [Far arbiters stop a healthy edge, and slow migrations](far-arbiters.md)
-- [A sender backs off after a drain](sender-backs-off-after-a-drain.md)
-- [A session that ends while its lease has lapsed has no line](no-line-without-a-lease.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)
 - [The pages gave false reasons and states](false-states-on-the-pages.md)
 - ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)
+- [Far arbiters stop a healthy edge, and slow migrations](far-arbiters.md)
+- [A front door far from the tree never became ready](far-door-is-unfed.md)
 - [One far relay made every takeover late](far-relay-delays-takeover.md)
 - [A far zone slowed every takeover](far-zone-slows-takeovers.md)
+- [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [feed.py lost RTMP's audio, and never reopened a session](feed-audio-and-lost-sessions.md)
 - [`feed.py` left the air when the balancer was down](feed-ends-with-balancer.md)
 - [A GStreamer session that had waited put old media on air](feed-replays-its-wait.md)
+- [The start of an ffmpeg stops the packager](ffmpegs-start-stops-the-packager.md)
 - [A chain or a secret that was cut short replaced the good one](files-cut-short.md)
 - [Filler on a still picture closed the session](filler-closes-session.md)
+- [The fleet page's filter of broadcasts misleads](filter-of-broadcasts.md)
 - [Firefox connects without checking its backups, and so cannot migrate](firefox-connects-before-it-checks-a-backup.md)
+- [The first entry of a take changes after it was listed](first-entry-of-a-take-changes.md)
 - [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
 - [Frames left out messages that had been confirmed](frames-left-messages-out.md)
+- [Viewers freeze again after a path has narrowed](freezes-after-a-narrowing.md)
 - [Sessions counted as covered that would not have outlived their edge](full-backup-counts-as-cover.md)
 - [An edge said `full` while it kept part of a learnt path free](full-by-a-cautious-estimate.md)
 - [After 8,192 past streams, new ones never went on air](full-catalog-stopped-new-streams.md)
+- [A door says `full` for an estimate's last seat](full-for-an-estimates-last-seat.md)
+- [A burst cost a feed its standby for good](gateway-gave-up-its-standby.md)
+- [The gateway's readiness and refusals hid their causes](gateway-misreported-refusals.md)
+- [Go live shows the frame from before the rewind](go-live-shows-an-old-frame.md)
 - [Good files of revocations were refused on a guess](good-revocations-refused.md)
 - [Good tokens were called damaged](good-tokens-called-damaged.md)
 - [A sender's goodbye was lost if its door had gone](goodbye-lost-with-its-door.md)
@@ -289,11 +278,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
 - [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
 - [An edge keeps a migrated viewer who is heard, but cannot hear it](heard-viewer-cannot-hear.md)
-- [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [An edge that began to drain lost a session that was on its way to it](heir-begins-to-drain.md)
-- [A backup refused a session whose partner held its last seat](shared-seat-refused-at-a-full-backup.md)
-- [Backups kept a viewer's old address](backups-keep-an-old-address.md)
-- [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
+- [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [An edge that cannot measure a migrated viewer's link picks the wrong layer](heir-picks-the-wrong-layer.md)
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
@@ -302,6 +288,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stock HLS player never starts, for one stream in about fifteen](hls-loses-its-first-group-to-rounding.md)
 - [Among dead doors, a client asked its own address once in 21 s](home-asked-too-rarely.md)
 - [Idle HTTP/2 connections took four times the bound on memory](http2-memory.md)
+- [Nothing warned of a state directory that hung](hung-state-directory.md)
 - [A session is lost if its edge fails during an ICE restart](ice-restart-uncovers-a-session.md)
 - [Appending a name joined it to the last](joined-names.md)
 - [A viewer who joined late in a long group lost it while catching up](joiner-loses-a-long-group.md)
@@ -312,56 +299,80 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Many keyframes at once overflowed an origin's socket](keyframes-overflow-an-origins-socket.md)
 - [The lab passed a run in which nobody got any sound](lab-ignores-missing-sound.md)
 - [The lab passed runs that had not done or measured what was asked](lab-passes-wrongly.md)
+- [A ladder dropped captions](ladder-dropped-captions.md)
+- [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
+- [A ladder kept the size and frame rate of its first pictures](ladder-kept-its-first-format.md)
+- [A ladder's ffmpeg was killed before an intra refresh could finish](ladder-killed-during-a-refresh.md)
+- [A ladder restarted ffmpeg at every keyframe](ladder-restarted-at-every-keyframe.md)
 - [A short lapse of leases put a full path's viewers out of order](lapsed-lease-loses-the-queue.md)
 - [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A late copy of a call voids a backup](late-call-voids-a-backup.md)
 - [A caller that fell behind stayed behind](late-caller.md)
+- [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)
 - [A late layer held its viewers on the lowest](late-layer.md)
 - [A door that woke from a pause posted an old message as the latest](late-post-became-the-latest.md)
 - [A backup never heard its viewer, and closed the session after 7 s](late-recall-takes-the-path.md)
+- [A late renewal undid a newer one](late-renewal.md)
 - [A standby that was too far behind to go on air passed for a good one](late-standby-counted-on.md)
 - [An encoder that started late passed for a distant one](late-start-passes-for-a-long-path.md)
+- [Viewers entered a publication at a keyframe without the owed messages](later-keyframe-lacks-owed-messages.md)
 - [An edge gave up a layer just before the origin did](layer-left-before-its-repair.md)
 - [A change of layer stepped back](layers-out-of-step.md)
 - [A trail was measured in one direction only](lead-measured-one-way.md)
 - [A takeover from a slow encoder froze browsers](leap-after-a-slow-encoder.md)
 - [Viewers left a zone that had room, or were sent back to one that had none](leaving-a-zone.md)
 - [The judge passed false refusals, and ignored a witness's wire after a cut](lenient-judge.md)
+- [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
 - [Only one origin told a sender of its limit](limit-at-another-origin.md)
 - [Good viewers were refused for the failures of others](limit-by-address.md)
 - [A test's node lost the link port that it had been given](link-port-taken-in-tests.md)
+- [An edge that had not caught up ignored a revocation](list-ignored-until-caught-up.md)
 - [A list that was written again and again never took full effect](list-never-settles.md)
+- [A stream was listed a moment before an offer for it could be granted](listed-stream-refused-before-its-first-frame.md)
 - [A listener lost its sound whenever another stream went live](listener-cut-by-new-stream.md)
 - [A listener stays at an interim edge](listener-stays-in-the-interim.md)
 - [An edge that lacked a stream answered for the whole fleet](lists-ignored-doubt.md)
 - [A live stream was unlisted while an edge had no frame of it](lists-lacked-streams-between-frames.md)
 - [A nearly empty edge that stopped hearing its viewers kept them for 7 s](lone-viewer-on-a-deaf-edge.md)
 - [In a long group, a newcomer got `not-live`, or a session without a picture](long-groups.md)
+- [A node that returned read the whole list again](long-list-sent-whole.md)
 - [After an outage of over 32,768 packets the picture never came back](long-outage.md)
 - [Ctrl-C did not stop the manual's ffmpeg loop](loop-survives-ctrl-c.md)
+- [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)
 - [A burst of joins was placed unevenly](lopsided-placement.md)
+- [A dead node left `status` in a rolling restart of the others](lost-node-leaves-the-status.md)
 - [The Go client froze for another group if it lost a backup's first packet](lost-start-after-a-migration.md)
 - [Commands of the manual destroyed a secret and a recording](manual-overwrites.md)
 - [A byte order mark made one secret two keys](mark-in-a-secret.md)
 - [Any sender's media could stand in for its Finished](media-for-finished.md)
+- [Doors shun an edge for seconds after viewers can reach it again](mended-edge-is-still-shunned.md)
 - [Confirmed messages were dropped, and a refused one was delivered](messages-had-no-owner.md)
 - [A migrated session that is asked to move repeats a second of audio](migrated-session-hints-zero.md)
 - [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
 - [A few bad links made an edge throw out everyone else](minority-limits-the-edge.md)
+- [A node became ready in a fleet of a much older release](misfit-without-a-greeting.md)
+- [A recording that lacks files is served or exported as if it were whole](missing-files-taken-for-the-truth.md)
 - [A publish link with a mistyped priority key replaced the sender on air](mistyped-priority-key.md)
 - [Nodes of two releases worked together](mixed-releases.md)
 - [A move from one fleet to another showed pictures twice, or blamed the link](move-between-fleets.md)
 - [A viewer that moved while it caught up lost a whole group](move-while-catching-up.md)
+- [A viewer who is failing over can be queued at a very slow edge](mover-queued-at-a-very-slow-edge.md)
 - [A viewer who was failing over waited behind the refused crowd, for room that was only reserved](mover-waits-behind-the-crowd.md)
 - [A takeover muted a healthy sender for a whole group](muted-for-a-guess.md)
 - [A muted viewer ended for good if it moved while its stream was sound alone](muted-mover.md)
+- [Revoking `ann#1234` threw out `ann`](name-cut-at-a-hash.md)
 - [A name that began with a sign could not be revoked](name-with-a-sign.md)
 - [Two edges of one name are counted twice](namesakes-are-counted-twice.md)
+- [Two relays of one name hang the others](namesakes-hang-relays.md)
+- [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
+- [A frame came just over 1 s late when a relay's uplink narrowed](narrowed-relay-makes-a-frame-late.md)
+- [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
 - [A rolling restart ends the sessions of a few very near viewers](near-viewer-loses-its-backups.md)
 - [A sender without markers was asked for a packet after each frame](needless-nacks.md)
 - [Half of ffmpeg 8.0's starts failed with a bad certificate](negative-serial.md)
 - [One lost keyframe request kept a sender off the air for good](never-asked-again.md)
 - [A door that had not met its fleet said that sessions did not exist](new-door-denied-sessions.md)
+- [A revocation passed over a door that had just started](new-door-passed-over.md)
 - [A restarted edge's first viewers get no backups](new-edge-gives-no-backups.md)
 - [An edge's viewers get no backups in its first half second](new-edge-has-no-backups.md)
 - [A new relay had nothing from before its fetch](new-relay-lacked-earlier-chunks.md)
@@ -371,18 +382,23 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A newcomer in a split fleet was told of no door on the other side](no-door-across-a-split.md)
 - [Behind haproxy, nobody reached a door while none was ready](no-door-is-ready.md)
 - [Packets arrived, no frame came of them, and the sender stayed on air](no-frames.md)
+- [A session that ends while its lease has lapsed has no line](no-line-without-a-lease.md)
 - [Viewers had neither a picture nor a reason](no-picture-no-reason.md)
 - [In HLS no live stream took the place of one that had ended](no-stand-in-during-hls.md)
 - [Noise passed for a repair, and true repairs for noise](noise-and-true-repairs.md)
 - [Newcomers were told not-live while a standby was sending](not-live-with-a-standby.md)
 - [Offers that never connect could fill a public fleet](offers-that-never-connect.md)
 - [A client of 0.6.0 crashed its edge](old-client-crashes-its-edge.md)
+- [A refused post from an old release's door overtakes a confirmed one](old-door-posts-late.md)
 - [A silent node made the fleet view 2 s old](old-fleet-view.md)
+- [Old frames return around HLS](old-frames-return-around-hls.md)
 - [An old message stayed over the video after a fall back to HLS](old-message-over-hls.md)
+- [An earlier narrower token's timer ends a session early](old-timer-ends-a-narrowed-session.md)
 - [The newer of two senders was replaced by the older](older-sender-wins.md)
 - [A session's requests went only to the door that granted it](one-door-for-a-session.md)
 - [A door passed one edge's `draining` or `unfed` off as the fleet's](one-edge-speaks-for-the-fleet.md)
 - [The doubt about one layer held up the viewers of all](one-layers-doubt-on-all.md)
+- [One message or one track ended a whole feed](one-message-ended-a-feed.md)
 - [One seed of the simulation gave two different runs](one-seed-two-runs.md)
 - [A sender that marks each slice went from one slice to several](one-slice-proves-nothing.md)
 - [One origin's bad uplink made the whole fleet unfed](one-uplink-starves-all.md)
@@ -395,6 +411,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two origins took a stream from each other](origins-take-turns.md)
 - [The player showed XDS and the text service as captions](other-services-shown-as-captions.md)
 - [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)
+- [An outage of all origins was reported as a takeover](outage-of-all-origins-has-no-end.md)
 - [An outage was taken for the end of a picture](outage-taken-for-end-of-picture.md)
 - [A sender whose packets overtook each other was asked for a fifth of them again](overtaken-packets.md)
 - [An outage of a lone viewer's link uses up its session's places](own-outage-uses-up-places.md)
@@ -412,9 +429,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The player showed old pictures again after 30 s without one](player-forgets-cursor.md)
 - [The player kept every peer connection that brought no picture](player-leaks-peers.md)
 - [The player misread sound alone, an ended picture and a paused one](player-misreports.md)
+- [A playlist is cut to a remembered size](playlist-cut-to-a-remembered-size.md)
 - [The origin kept the PPS of a frame that it dropped](pps-of-a-dropped-frame.md)
 - [A mistyped key for the priority counted as none](priority-key.md)
 - [Clients dropped a mistyped priority, and replaced the sender on air](priority-lost-in-the-client.md)
+- [A proxy's 404 ended the Go clients and the gateway's feeds](proxy-refusal-ends-clients.md)
 - [A public door sent its viewers to closed ones](public-door.md)
 - [The publish page said "Live" while its origin did not hear it](publish-page-unheard.md)
 - [A waiting Go publisher ignored the retry policy](publisher-retry-policy.md)
@@ -429,6 +448,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The encoder recipes hung, or took a stream back](recipes.md)
 - [A replaced sender's reconnect took the stream back](reconnect-displaces.md)
 - [A stock sender that kept reconnecting kept the others at an origin that nobody heard](reconnecting-sender-keeps-others-unseen.md)
+- [A live copy, a read-only start and a hanging disk](recorder-and-untried-disks.md)
 - [A refusal ended more than its own offer](refusal-ends-session.md)
 - [Newcomers are refused while the only other edge takes sessions over](refusals-during-a-takeover.md)
 - [Refused offers over HTTP/2 evicted good requests](refused-http2-bodies.md)
@@ -436,52 +456,81 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
 - [A restarted relay was ready before it had its children's streams](relay-ready-before-its-streams.md)
 - [The renditions of a replay or an export begin and stop apart](renditions-of-a-replay-begin-apart.md)
+- [A sender that had renewed was shown with its old holder](renewed-sender-old-holder.md)
 - [Revoking a renewed token did not stop the player](renewed-token-not-revoked.md)
 - [A renewed token cost the player its grace, or its main picture](renewed-token.md)
 - [A packet lost during a burst of the bitrate was not repaired](repair-refused-at-stated-rate.md)
 - [Requests for repairs swamped the sender's uplink](repair-storm.md)
 - [A frame that had been given up was repaired 2 s late](repair-two-seconds-late.md)
 - [A repeated ICE restart got no credentials](repeated-ice-restart.md)
-- [A replaced session that migrates is never ended](replaced-session-outlives-a-migration.md)
 - [A repeated post reached viewers twice](repeated-post-came-twice.md)
+- [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
+- [A replaced session that migrates is never ended](replaced-session-outlives-a-migration.md)
+- [A growing replay changes its gaps when the sound returns before the video](replay-lists-gaps-for-an-open-segment.md)
+- [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)
+- [A replay steps back at another packager](replay-steps-back-at-another-packager.md)
 - [A moved viewer's timestamps went back by hours](reports-without-a-clock.md)
 - [A request about a moving session gets a wrong answer](request-misses-a-moving-session.md)
 - [Two keyframe requests reached the sender together](requests-after-a-stall.md)
 - [Two origins asked one encoder within 2 s at a takeover](requests-at-a-takeover.md)
 - [Both sides of a split fleet ask one encoder](requests-in-a-split.md)
+- [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
+- [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
 - [A second encoder beyond a split passed for a restart](restart-beyond-a-split.md)
 - [A quick restart of a packager loses frames that it has](restart-drops-the-overlapping-segment.md)
+- [A restart after a rotation stops a public fleet's live HLS players](restart-forgets-retired-keys.md)
+- [A restarted origin did not know the keys of earlier posts](restarted-origin-forgets-post-keys.md)
 - [A replaced sender came back through a restarted origin](restarted-origin-lacks-the-cutoff.md)
+- [A restarted packager ends the replay of an event that goes on](restarted-packager-ends-a-replay.md)
+- [A backup that is copied in between two senders drops the latest take](restore-between-senders-drops-a-take.md)
+- [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
+- [An only voter trusted its restored disk](restored-voter-admits.md)
+- [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
+- [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
 - [Retention destroys a recording that is being restored](retention-spoils-a-restore.md)
+- [Retention waits behind a full disk](retention-waits-behind-a-full-disk.md)
 - [An edge went back to a relay with a bad path every 3 s](return-to-a-bad-path.md)
+- [A layer that paused while a queue drained came back too early](returning-layer-is-placed-early.md)
 - [A pasted link revoked nobody](revocation-misread.md)
 - [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
+- [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
 - [A rotation of the secret stops stock HLS players](rotation-changes-hls-addresses.md)
+- [A page's request fails a browser test that is over](route-fails-a-finished-browser-test.md)
 - [RTMP's first parameter sets overwrote newer ones](rtmp-header-overwrites-sets.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
 - [An edge seated a viewer although it could not fetch one of its streams](seated-without-a-fetched-stream.md)
 - [Seats were miscounted](seats-miscounted.md)
 - [A second encoder was taken for a restart of the first](second-encoder-taken-for-a-restart.md)
 - [Viewers who migrate to a busy edge during a surge freeze a second time](second-freeze-after-a-migration.md)
+- [A browser froze a second time after an encoder's stall](second-freeze-after-a-stall.md)
+- [A second origin's webhooks fell further and further behind](second-origins-webhooks-fell-behind.md)
 - [A layer's second pause repeated pictures](second-pause-of-a-layer.md)
 - [A slip in a rotation replaced the secret in force, in silence](secret-joined-by-a-slip.md)
 - [A node that started before its seed's name advertised the wrong address for good](seed-name-comes-late.md)
+- [A sender backs off after a drain](sender-backs-off-after-a-drain.md)
 - [An origin closed a working ffmpeg after its NAT's address changed](sender-changes-address.md)
 - [A node that is origin and edge said `full` at a quarter of a core](senders-charged-to-viewers.md)
 - [An origin closed healthy senders when its children changed](sent-away-on-a-guess.md)
 - [Clients were sent back to nodes that they could not reach](sent-back-to-unreachable-node.md)
 - [Two sessions can carry the same pictures in a drain across a split](sessions-overlap-across-a-split.md)
+- [A backup refused a session whose partner held its last seat](shared-seat-refused-at-a-full-backup.md)
 - [An address from 100.64.0.0/10 counts as public](shared-space-counts-as-public.md)
 - [The publish page sent a small window at half its size](shared-window-at-half-size.md)
+- [A slowed edge sheds twice for one overload](shed-twice.md)
 - [A machine that was shut down in good order left the fleet "cut in two"](shutdown-taken-for-a-split.md)
+- [A stream that had signed off paged if its origin stopped before the next scrape](sign-off-dies-with-its-origin.md)
+- [A site's claims were misread](site-claims-misread.md)
 - [Viewers of slow slides took 6 s to fail over](slides-fail-over-late.md)
 - [While a machine is silent, a drain could cost slides a group](slides-lose-a-group-in-doubt.md)
 - [A layer's slip ended before the others' keyframes allowed for it](slip-ends-too-soon.md)
+- [An origin that took long to copy the histories never sent a webhook again](slow-copy-taken-for-a-pause.md)
 - [Edges stopped repairing under a slow encoder](slow-encoder.md)
 - [A drain that cost nobody a picture raised the alert for slow joins](slow-first-frames-after-a-drain.md)
 - [A wait for the sender counted as a slow first frame](slow-first-frames.md)
 - [A layer of one frame a second counted as stopped](slow-layer.md)
+- [Removing a live stream's folder spoils what is recorded afterwards](slow-removal-spoils-the-next-recording.md)
 - [With `apart`, a standby with rare keyframes kept its primary off the last origin](slow-standby-keeps-primary-off.md)
+- [A browser's own player waited 4 s for a slow stream's index](slow-stream-held-its-index-back.md)
 - [The bound on a sender's path could only fall](slow-uplink-is-forgotten.md)
 - [A path that had become seconds slower was taken for live after half a minute](slower-path-forgotten.md)
 - [A Go viewer dropped sound alone after a restart with a slow clock](sound-after-slow-restart.md)
@@ -491,16 +540,25 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The schedules of a drain in a split could put both senders on one side](split-drain-starts-too-soon.md)
 - [A split that came in two steps was not suspected](split-in-two-steps.md)
 - [A split went on though its edges had only crashed, and for ever in a fleet of two](split-outlasts-its-signs.md)
+- [A thick SRT feed with a long latency overflowed its buffer](srt-buffer-too-small-for-its-latency.md)
+- [AAC with a spelled-out layout stayed silent after an outage of SRT](srt-forgot-a-spelled-out-layout.md)
 - [SRT frames of 1.5 MB or more are lost](srt-loses-large-frames.md)
+- [An SRT encoder's silence was measured after the buffer](srt-silence-measured-after-the-buffer.md)
 - [A viewer who had migrated to an earlier edge waited out its stagger without a picture](stagger-in-the-interim.md)
 - [Keyframes went out with the parameter sets of another size](stale-parameter-sets.md)
 - [The wrong nodes were blamed for an old list](stale-revocations.md)
+- [A feed's stall of over 2 s made the gateway kill a healthy ffmpeg](stalled-feed-kills-ffmpeg.md)
 - [A stalled sender that published again repeated pictures](stalled-sender-returns.md)
 - [A standby shares its primary's origin, and nothing says so](standby-beside-its-primary.md)
 - [A standby at the primary's origin had no metrics, and paged as it took over](standby-in-the-primarys-series.md)
 - [A primary and its standby ended up on one origin](standby-on-one-origin.md)
 - [A backup whose feed was far behind replayed an old keyframe](starved-backup-replays-a-keyframe.md)
+- [Giving an origin a state directory dropped its unsent webhooks](state-dir-drops-stored-webhooks.md)
+- [The first state directory closed every running door](state-directory-closes-doors.md)
+- [A state disk that was read-only stopped a start, and one that was gone took writes](state-disk-is-read-only-or-gone.md)
+- [One changed bit revoked somebody else at every node](state-files-without-checksums.md)
 - [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
+- [A node without a disk took it that nobody was revoked](stateless-node-knows-no-list.md)
 - [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
@@ -510,15 +568,18 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Of the edges that lost all relays, only eight for each origin were fed](stranded-edges.md)
 - [A stream that began behind a cut to the relays was never found](stream-behind-the-relays.md)
 - [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
+- [A replay has other numbers while retention rewrites it](sweep-shifts-a-replays-numbers.md)
 - [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
 - [The chart shows viewers while there are none](the-chart-shows-absent-viewers.md)
+- [The publish page hides a refused renewal](the-publish-page-hides-a-refused-renewal.md)
 - [On Kubernetes, viewers get no reason while every origin is down](the-service-has-no-doors.md)
+- [A renewed viewer's ticket fell with its old token](ticket-falls-with-old-token.md)
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)
-- [A gateway's own two sessions skipped a trail](trail-between-twins.md)
 - [Restarts and pauses erase the audience's totals](totals-have-one-copy.md)
+- [A gateway's own two sessions skipped a trail](trail-between-twins.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)
@@ -529,24 +590,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender without a priority showed pictures twice as it took over](two-ways-on-air.md)
 - [`no-repair` blamed a sender that was never asked](unasked-sender-blamed.md)
 - [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
+- [A fresh ticket needed no connection](unconnected-ticket.md)
+- [An undo called a holder let in while a file refused it](undo-beside-a-file.md)
 - [Nothing warned of uneven audio timestamps](uneven-audio-unnoticed.md)
 - [A log that nobody read stopped the node](unread-log.md)
 - [Unsent webhooks are replaced by another origin's later ones](unsent-webhooks-are-replaced.md)
-- [A crowd that waits for one broadcast keeps another's newcomers out](waiters-use-up-the-join-credits.md)
-- [`Watch` returned a dead door's error in place of the refusal](watch-lost-the-reason.md)
-- [A webhook was sent before it was stored](webhook-sent-before-it-was-stored.md)
-- [An end had a false reason or time, or came while the audio played](webhook-end-was-false.md)
-- [A dead idle origin delayed the webhook of an end](dead-idle-origin-delayed-an-end.md)
-- [A second origin's webhooks fell further and further behind](second-origins-webhooks-fell-behind.md)
-- [An SRT encoder's silence was measured after the buffer](srt-silence-measured-after-the-buffer.md)
-- [One message or one track ended a whole feed](one-message-ended-a-feed.md)
-- [Two common forms of AAC went on air silent](common-aac-was-silent.md)
-- [A ladder's ffmpeg was killed before an intra refresh could finish](ladder-killed-during-a-refresh.md)
-- [A ladder kept the size and frame rate of its first pictures](ladder-kept-its-first-format.md)
-- [A ladder dropped captions](ladder-dropped-captions.md)
-- [A burst cost a feed its standby for good](gateway-gave-up-its-standby.md)
-- [The gateway's readiness and refusals hid their causes](gateway-misreported-refusals.md)
 - [An unwatched stream whose video has not started can be listed first](unwatched-stream-without-video-listed-first.md)
+- [`up` kills its nodes](up-kills-its-nodes.md)
 - [`up` left files behind and ignored the log flags](up-leftovers.md)
 - [`up` waited for a node that had ended](up-waits-for-an-ended-node.md)
 - [The steps of an upgrade left viewers dark](upgrade-steps.md)
@@ -556,63 +606,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Voters that were restarted in a row granted no permit](voters-restarted-in-a-row.md)
 - [A VP8 frame that was never sent went unnoticed](vp8-picture-ids.md)
 - [Viewers who waited for the start drifted into other zones while the fleet might be split](waiters-drift-in-a-split.md)
+- [A crowd that waits for one broadcast keeps another's newcomers out](waiters-use-up-the-join-credits.md)
 - [The keyframe that a change of layer asked for was not used](wasted-keyframe.md)
+- [`Watch` returned a dead door's error in place of the refusal](watch-lost-the-reason.md)
 - [Watch time turns negative](watch-time-turns-negative.md)
+- [An end had a false reason or time, or came while the audio played](webhook-end-was-false.md)
+- [A webhook was sent before it was stored](webhook-sent-before-it-was-stored.md)
 - [`WriteVideo` blocked on a narrow interface](write-blocks.md)
 - [A node was taken for the one that had its address before](wrong-node-at-an-address.md)
 - [A publish page put the wrong sender on air](wrong-sender-on-air.md)
 - [Zero bytes in a secret file were taken for a secret](zeros-for-a-secret.md)
-- [A replaced sender returns on its old session](a-replaced-sender-returns-on-its-old-session.md)
-- [A return from a replay takes a failover seat](a-return-from-a-replay-takes-a-failover-seat.md)
-- [A slow retry displaces a newer sender](a-slow-retry-displaces-a-newer-sender.md)
-- [A node that had just started knew nothing of absent members](absent-members-unknown.md)
-- [One bad keyframe ends a recording](bad-keyframe-ends-a-recording.md)
-- [The cache shares one viewer's refusal](cache-shares-one-viewers-refusal.md)
-- [Closing a segment races with a playlist](closing-a-segment-races-with-a-playlist.md)
-- [An earlier timeline is not recorded](earlier-timeline-is-not-recorded.md)
-- [The start of an ffmpeg stops the packager](ffmpegs-start-stops-the-packager.md)
-- [Nothing warned of a state directory that hung](hung-state-directory.md)
-- [A late renewal undid a newer one](late-renewal.md)
-- [An edge that had not caught up ignored a revocation](list-ignored-until-caught-up.md)
-- [A node that returned read the whole list again](long-list-sent-whole.md)
-- [A node became ready in a fleet of a much older release](misfit-without-a-greeting.md)
-- [A viewer who is failing over can be queued at a very slow edge](mover-queued-at-a-very-slow-edge.md)
-- [Revoking `ann#1234` threw out `ann`](name-cut-at-a-hash.md)
-- [Two relays of one name hang the others](namesakes-hang-relays.md)
-- [A revocation passed over a door that had just started](new-door-passed-over.md)
-- [Old frames return around HLS](old-frames-return-around-hls.md)
-- [A playlist is cut to a remembered size](playlist-cut-to-a-remembered-size.md)
-- [A live copy, a read-only start and a hanging disk](recorder-and-untried-disks.md)
-- [A sender that had renewed was shown with its old holder](renewed-sender-old-holder.md)
-- [A replay steps back at another packager](replay-steps-back-at-another-packager.md)
-- [An only voter trusted its restored disk](restored-voter-admits.md)
-- [Retention waits behind a full disk](retention-waits-behind-a-full-disk.md)
-- [A site's claims were misread](site-claims-misread.md)
-- [The first state directory closed every running door](state-directory-closes-doors.md)
-- [One changed bit revoked somebody else at every node](state-files-without-checksums.md)
-- [A node without a disk took it that nobody was revoked](stateless-node-knows-no-list.md)
-- [The publish page hides a refused renewal](the-publish-page-hides-a-refused-renewal.md)
-- [A renewed viewer's ticket fell with its old token](ticket-falls-with-old-token.md)
-- [A fresh ticket needed no connection](unconnected-ticket.md)
-- [An undo called a holder let in while a file refused it](undo-beside-a-file.md)
-- [`up` kills its nodes](up-kills-its-nodes.md)
 - [Zeros in a playlist pass as a comment](zeros-in-a-playlist-pass-as-a-comment.md)
-- [Removing a live stream's folder spoils what is recorded afterwards](slow-removal-spoils-the-next-recording.md)
-- [SIGHUP or SIGUSR1 ends an edge's covered sessions](a-hang-up-ends-covered-sessions.md)
-- [Go live shows the frame from before the rewind](go-live-shows-an-old-frame.md)
-- [An earlier narrower token's timer ends a session early](old-timer-ends-a-narrowed-session.md)
-- [A rush at an empty edge sets its pace to zero, and a shard spins](a-pace-of-zero-spins-a-shard.md)
-- [A page's request fails a browser test that is over](route-fails-a-finished-browser-test.md)
-- [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)
-- [The player's API took no account of a replay](api-ignores-a-replay.md)
-- [The fleet page's filter of broadcasts misleads](filter-of-broadcasts.md)
-- [A restart after a rotation stops a public fleet's live HLS players](restart-forgets-retired-keys.md)
-- [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
-- [A deleted recording is called unavailable once a packager has left](deleted-recording-called-unavailable.md)
-- [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
-- [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
-- [A backup that is copied in between two senders drops the latest take](restore-between-senders-drops-a-take.md)
-- [A growing replay changes its gaps when the sound returns before the video](replay-lists-gaps-for-an-open-segment.md)
-- [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
-- [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
-- [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)

@@ -33,10 +33,11 @@ type leases struct {
 	postponed  bool                    // see Cover.Postpone
 	covered    bool                    // a backup could take over
 
-	askedAt mono.Time
-	path    udp.Ends  // to the viewer, as of the latest lease or the one that is due
-	staleAt mono.Time // when the backups are to be sent the session's state again
-	awaited uint64    // nothing may be sent while a backup can hold a lease with a lower number
+	askedAt  mono.Time
+	path     udp.Ends  // to the viewer, as of the latest lease or the one that is due
+	staleAt  mono.Time // when the backups are to be sent the session's state again
+	pressing bool      // that is not to wait for their next renewals
+	awaited  uint64    // nothing may be sent while a backup can hold a lease with a lower number
 
 	// Until heirUntil, the session is about to be handed to the backup of this rank, and so leaves the other's pact.
 	heir      lease.Rank
@@ -119,6 +120,7 @@ func (l *leases) readGrants(now mono.Time, r lease.Rank) {
 	granted := b.granted.Load() // before spent, which the Service writes first
 	if b.spent.Load() || mono.Time(b.pact.until.Load()) == mono.Never {
 		l.budget.Free(r, b.pact.id)
+		l.pressing = l.pressing || b.spent.Load() // that backup could still win the succession, for other sessions
 	} else if granted != b.read {
 		l.budget.Grant(r, b.pact.id, *granted)
 		l.keyed[r], b.read = b, granted
@@ -194,7 +196,8 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 			leasing, needsSecrets[r] = true, !l.hasSecrets(r, b.pact.id.Backup, b.hold)
 		}
 	}
-	if !leasing {
+	pressing := l.pressing
+	if l.pressing = false; !leasing {
 		return
 	}
 	state, terms := session.State(needsSecrets != [lease.MaxBackups]bool{}), l.budget.Ask(conn.Counts().Packets)
@@ -215,7 +218,7 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 			next.Lineup, b.told = &lineup.Lineup, lineup
 		}
 		held := next.Secrets != nil && next.Secrets.LastFlight != nil // the handshake waits for the grant
-		l.send(ask{bond: b, lease: next, terms: &terms, urgent: (exposed || held) && b.asked == nil || !l.budget.Replaced(l.awaited)}, receipt)
+		l.send(ask{bond: b, lease: next, terms: &terms, urgent: pressing || (exposed || held) && b.asked == nil || !l.budget.Replaced(l.awaited)}, receipt)
 		exposed = false
 	}
 }

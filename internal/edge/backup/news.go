@@ -25,7 +25,7 @@ func (o *owner) admit(request *Request) bool {
 
 // tell adds as much news to a reply as fits.
 func (o *owner) tell(reply *Reply) {
-	o.told = news{take(&o.spent, maxNews), take(&o.reached, maxNews)}
+	o.told, o.lapsed = news{take(&o.spent, maxNews), take(&o.reached, maxNews)}, nil
 	reply.Spent, reply.Reached = append(reply.Spent, o.told.spent...), o.told.reached
 	for _, p := range o.unheard {
 		reply.Unheard = append(reply.Unheard, p.name)

@@ -36,9 +36,10 @@ type owner struct {
 	panel   *panel  // of the latest pact
 	unheard []*peer // the arbiters of this pact and earlier ones whose latest calls have failed
 
-	news          // that it has yet to be told
-	told   news   // in the latest reply, which it may not have read
-	serial uint64 // of the request that had that reply
+	news           // that it has yet to be told
+	told   news    // in the latest reply, which it may not have read
+	serial uint64  // of the request that had that reply
+	lapsed []*ward // since that reply
 
 	calledAt   runTime         // its latest request
 	heardAt    runTime         // its latest renewal
@@ -93,7 +94,7 @@ func (s *Service) noteConnection(connection context.Context, o *owner) {
 func (s *Service) watch(now mono.Time, o *owner) mono.Time {
 	if o.side.State() != lease.Open {
 		if now >= s.clock.after(o.calledAt, abandonAfter) {
-			o.news, o.told = news{}, news{}
+			o.news, o.told, o.lapsed = news{}, news{}, nil
 		}
 		return mono.Never
 	}
@@ -102,7 +103,7 @@ func (s *Service) watch(now mono.Time, o *owner) mono.Time {
 	if winner == 0 && now >= s.clock.after(o.heardAt, abandonAfter) {
 		winner = pact.Owner // giving a pact up is always safe
 	}
-	if s.inherit(o.side.Decided(pact, winner)); winner == s.self {
+	if s.inherit(o, o.side.Decided(pact, winner)); winner == s.self {
 		s.abortUnkeyed(o)
 	}
 	return min(next, s.knock(now, o), now.NextBeat(lease.RenewInterval)) // the clock sees a stall only if a step is due in it

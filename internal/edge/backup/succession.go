@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -42,12 +43,12 @@ type contest struct {
 }
 
 // inherit takes over those sessions of a won pact that are in no other, and begins the contests for the rest.
-func (s *Service) inherit(won lease.Inheritance) {
+func (s *Service) inherit(o *owner, won lease.Inheritance) {
 	if won == (lease.Inheritance{}) {
 		return
 	}
 	bySuccession, incomplete := map[string]*contest{}, s.lacksSessions(won.Pact)
-	for _, w := range s.wards {
+	for _, w := range append(slices.Collect(maps.Values(s.wards)), o.lapsed...) {
 		if w.hold.Pact() != won.Pact {
 			continue
 		}
@@ -88,7 +89,7 @@ func (s *Service) tendContests(now mono.Time) mono.Time {
 			return winner != 0
 		}
 		for _, w := range c.wards {
-			if s.ward(w.id) == w && w.hold.Inherit(c.won.Pact) {
+			if s.mayInherit(w) && w.hold.Inherit(c.won.Pact) {
 				migrations = append(migrations, s.migration(w, c.won.StoppedAt, false))
 			}
 		}
@@ -112,7 +113,7 @@ func (s *Service) pressContest(now mono.Time, c *contest) (winner lease.Process,
 		return abstention, mono.Never
 	case c.panel == nil:
 		var succession Succession
-		unclaimed := slices.ContainsFunc(c.wards, func(w *ward) bool { return w.hold.Pact() == c.won.Pact })
+		unclaimed := slices.ContainsFunc(c.wards, func(w *ward) bool { return w.hold.Pact() == c.won.Pact && !w.lapsed })
 		if !unclaimed || c.succession.unpack(&succession) != nil || len(succession.Panel) > lease.MaxPanel {
 			return abstention, mono.Never
 		}

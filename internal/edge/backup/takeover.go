@@ -70,7 +70,7 @@ func (s *Service) accept(now mono.Time, transfers []Transfer) {
 func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) *Migration {
 	delete(s.wards, w.id.Session)
 	l := s.succeed(&w.latest, w.paths, handedOver)
-	if l.Renominations > 0 || l.Owner < l.Selected && w.description.isPion() {
+	if l.Renominations > 0 || l.Owner < l.Selected && isPion(w.description.Remote.Credentials) {
 		l.Renominations++
 	}
 	owned := s.newSession(w.description, l)
@@ -155,6 +155,9 @@ func (m *Migration) try() error {
 		return ErrNoRoomYet
 	}
 	w := m.ward
+	if w.lapsed {
+		return errLapsed
+	}
 	if m.Viewing == nil {
 		m.Viewing, m.Secrets = new(Viewing), w.latest.Secrets
 		if err := errors.Join(w.description.Viewing.unpack(m.Viewing), w.latest.State.unpack(&m.State)); err != nil {

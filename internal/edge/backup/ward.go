@@ -56,6 +56,7 @@ type ward struct {
 	viewer      netip.AddrPort // where an owner last reached it
 	paths       []udp.Ends     // on which it has heard the viewer
 	connected   bool           // the viewer is known to have finished its handshake
+	lapsed      bool           // its standby has closed
 }
 
 // Reached implements transport.StandbyWatcher, as Closed does.
@@ -63,7 +64,7 @@ func (w *ward) Reached(paths []udp.Ends) {
 	w.service.tasks.Put(func() { w.paths, w.owner.reached = paths, append(w.owner.reached, Reached{w.id, paths}) })
 }
 
-func (w *ward) Closed() { w.service.tasks.Put(func() { w.service.drop(w) }) }
+func (w *ward) Closed() { w.service.tasks.Put(func() { w.service.lapse(w) }) }
 
 // note takes a lease in place of the last one. A lease leaves out what the backup already has.
 func (w *ward) note(l *Lease) {
@@ -183,7 +184,7 @@ func (s *Service) renew(now mono.Time, o *owner, r *Renewal, reply *Reply) {
 	pact, earlier := r.Pact, o.side.Pact()
 	var won lease.Inheritance
 	reply.Answer, won = o.side.Renew(now, s.self, r.Renewal)
-	s.inherit(won)
+	s.inherit(o, won)
 	if reply.Answer == lease.Ignored {
 		return
 	}

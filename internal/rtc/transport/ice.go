@@ -94,7 +94,7 @@ func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
 	if session == nil {
 		if password, ended := s.endpoint.ended.Load(string(ufrag)); ended {
 			if integrity := stun.NewShortTermIntegrity(password.(string)); integrity.Check(request) == nil {
-				s.respond(from, integrity, stun.BindingError, stun.CodeForbidden)
+				s.respond(from, 0, integrity, stun.BindingError, stun.CodeForbidden)
 			}
 		}
 		return
@@ -109,7 +109,7 @@ func (s *shard) answerCheck(now mono.Time, from path, datagram []byte) {
 	}
 	// During a pause, each viewer has sent many checks. The answers to all at once would overflow the path, and it sends more anyway.
 	if s.notePause(mono.Now()); now >= s.staleUntil || !s.throttle.limited() || !session.checked.Load() || from.stream != nil {
-		s.respond(from, integrity, kind, attribute)
+		s.respond(from, session.delay.Load().left(now), integrity, kind, attribute)
 	}
 	s.route(now, from, session, request.Contains(stun.AttrUseCandidate))
 }
@@ -126,9 +126,14 @@ func (s *shard) route(now mono.Time, from path, session *Session, nominated bool
 	}
 }
 
-// respond answers the shard's request.
-func (s *shard) respond(to path, integrity stun.MessageIntegrity, kind stun.MessageType, attribute stun.Setter) {
-	if s.response.Build(&s.request, kind, attribute, integrity, stun.Fingerprint) == nil {
+// respond answers the shard's request, after the wait if there is one.
+func (s *shard) respond(to path, wait time.Duration, integrity stun.MessageIntegrity, kind stun.MessageType, attribute stun.Setter) {
+	switch {
+	case s.response.Build(&s.request, kind, attribute, integrity, stun.Fingerprint) != nil:
+	case wait > 0:
+		response := bytes.Clone(s.response.Raw)
+		time.AfterFunc(wait, func() { to.write(s.socket, response) })
+	default:
 		copy(s.queue(to, len(s.response.Raw)), s.response.Raw)
 	}
 }

@@ -45,7 +45,8 @@ type Session struct {
 	checked       atomic.Bool   // see Checked
 	renomination  atomic.Uint32 // see Renominate
 	answeredAt    atomic.Int64  // see AnsweredAt
-	conn          Conn          // belongs to the owner
+	delay         atomic.Pointer[answerDelay]
+	conn          Conn // belongs to the owner
 }
 
 // ID returns the session's unguessable name.
