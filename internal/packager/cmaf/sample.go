@@ -2,6 +2,7 @@ package cmaf
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -46,15 +47,21 @@ func H264(frame *media.Frame) (Sample, error) {
 	if sample.Data, err = h264.AVCC(units).Marshal(); err != nil || !frame.Key {
 		return sample, err
 	}
+	if sample.Init, err = initOfKeyframe(units); err != nil {
+		return Sample{}, err
+	}
+	return sample, nil
+}
+
+func initOfKeyframe(units [][]byte) (*Init, error) {
 	sets := map[h264.NALUType][]byte{}
 	for _, unit := range units {
 		sets[h264.NALUType(unit[0]&0x1f)] = unit
 	}
 	if sets[h264.NALUTypeSPS] == nil || sets[h264.NALUTypePPS] == nil {
-		return Sample{}, errors.New("a keyframe lacks its parameter sets")
+		return nil, errors.New("a keyframe lacks its parameter sets")
 	}
-	sample.Init, err = newInit(&codecs.H264{SPS: slices.Clone(sets[h264.NALUTypeSPS]), PPS: slices.Clone(sets[h264.NALUTypePPS])})
-	return sample, err
+	return newInit(&codecs.H264{SPS: slices.Clone(sets[h264.NALUTypeSPS]), PPS: slices.Clone(sets[h264.NALUTypePPS])})
 }
 
 // Opus converts one packet.
@@ -124,6 +131,38 @@ func (i *Init) Samples(segment []byte, from, to media.Position) (samples []Sampl
 		}
 	}
 	return samples, nil
+}
+
+// Outline is what a segment's bytes say of it.
+type Outline struct {
+	Start, End media.Position
+	Idle       media.Position // how much longer than usual its last sample lasts
+	Init       *Init          // nil unless it begins with a keyframe
+}
+
+// Outline describes a segment that has this track's clock, and reports whether it could be read.
+func (i *Init) Outline(segment []byte) (_ Outline, ok bool) {
+	samples, _ := i.Samples(segment, 0, math.MaxInt64)
+	if len(samples) == 0 {
+		return Outline{}, false
+	}
+	first, last, usual := samples[0], samples[len(samples)-1], aacFrameLength
+	switch i.codec.(type) {
+	case *codecs.Opus:
+		usual = Opus(last.Position, last.Data).Length
+	case *codecs.H264:
+		if usual = LastPictureLength; first.Key() {
+			var units h264.AVCC
+			err := units.Unmarshal(first.Data)
+			if err == nil {
+				first.Init, err = initOfKeyframe(units)
+			}
+			if err != nil {
+				return Outline{}, false
+			}
+		}
+	}
+	return Outline{first.Position, last.End(), max(last.Length-usual, 0), first.Init}, last.End() > first.Position
 }
 
 // Fit returns a fragment that lasts from start to end. It moves the first sample to the start, and others only as far as their order needs.

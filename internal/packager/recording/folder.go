@@ -113,9 +113,13 @@ func (f *folder) load() error {
 	}
 	var listed [hls.Renditions][]stored
 	var unlisted []entry
+	f.reader.recall(slices.Concat(f.recent[:]...))
 	whole, err := f.reader.read()
 	if err != nil {
 		return err
+	} else if hasUnlisted(whole.playlists) { // they are written anew first
+		f.mixed = true
+		return nil
 	}
 	f.unrestored = 0
 	for r := range hls.Renditions {
@@ -154,6 +158,7 @@ func (f *folder) load() error {
 	}
 	for r := range hls.Renditions {
 		f.recent[r] = slices.Clone(lastOf(listed[r]))
+		f.reader.newest[r].Store(new(f.playlists[r].last.name))
 		f.unrestored += f.playlists[r].lacking
 		if last := f.playlists[r].last; whole.absent[last.name] {
 			f.reached[source{r, last.publication}]++ // no segment may continue the run, or depend on it
@@ -264,6 +269,7 @@ func (f *folder) list(r hls.Rendition, s stored) error {
 	}
 	end.size, end.lacking = end.size+int64(len(text)), 0
 	f.note(r, s)
+	f.reader.newest[r].Store(new(s.name))
 	return nil
 }
 

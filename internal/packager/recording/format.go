@@ -1,7 +1,7 @@
 // Package recording keeps a packager's segments on disk, reads them back, and exports them as one MP4.
 //
-// A stream's folder, DIR/BROADCAST/STREAM, holds its segments and one playlist for each rendition. A playlist is the only index:
-// it is plain HLS, with a comment before each segment that holds what HLS has no tag for. docs/recording.md describes the format.
+// A stream's folder, DIR/BROADCAST/STREAM, holds its segments and one playlist for each rendition. A playlist
+// is plain HLS, with a comment before each segment that holds what HLS has no tag for. docs/recording.md describes the format.
 package recording
 
 import (
@@ -95,6 +95,10 @@ type storedPlaylist struct {
 	// A playlist that does not exist has the size zero.
 	size  int64
 	lines int // up to there
+	// unlisted is how many of the last segments the file does not name, because a finder has added them.
+	unlisted int
+	// renumbered says that a finder has changed the numbers of its takes.
+	renumbered bool
 }
 
 // text returns the playlist's whole file.

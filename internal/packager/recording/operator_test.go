@@ -275,9 +275,6 @@ func TestWhatIsRemovedOnPurposeBetweenTwoSendersIsNoLoss(t *testing.T) {
 }
 
 func TestABackupThatIsCopiedInAfterTheLastSenderLosesNoTake(t *testing.T) {
-	if testkit.ExpectFailure(t, "the recording has 1 of 2 takes") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		r, backup := newRig(t), t.TempDir()
 		record(t, backup, segmentsOf(1, 2*time.Second, 0, 6))

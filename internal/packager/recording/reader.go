@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"spillway.example/spillway/internal/packager/hls"
 )
@@ -27,6 +28,12 @@ type reader struct {
 	absent    map[string]bool // as in Recording
 	latest    *Recording      // nil if anything has changed since
 	held      *Recording      // what it returns while the playlists are being replaced
+
+	// newest names the last segment that the folder's writer has listed in each playlist. One that ends with it needs no search.
+	newest    [hls.Renditions]atomic.Pointer[string]
+	searchDue bool              // a playlist has been replaced, or the latest search has added to one
+	searched  fs.FileInfo       // the folder, before the latest search
+	known     map[string]stored // as in finder
 }
 
 // parsedFile is a playlist as it was last read. Its zero value is one that does not exist.
@@ -36,19 +43,34 @@ type parsedFile struct {
 	tail []byte // the bytes before size, by which it is known again when it has grown
 }
 
-// read returns what the playlists said at one moment.
+// read returns what the playlists said at one moment, with the newer segments that they lack.
 func (d *reader) read() (*Recording, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.held != nil {
 		return d.held, nil
 	}
+	for pass := 1; ; pass++ {
+		if err := d.updateAll(); err != nil {
+			return nil, err
+		} else if d.latest != nil {
+			return d.latest, nil
+		}
+		// What a search finds may have been listed while it ran.
+		if err := d.assemble(); err != nil || !d.searchDue || pass == maxPasses {
+			return d.latest, err
+		}
+	}
+}
+
+// updateAll parses what is new, and clears latest if that is out of date.
+func (d *reader) updateAll() error {
 	for pass, changed := 0, true; changed && pass < maxPasses; pass++ {
 		changed = false
 		for r := range hls.Renditions {
 			before := d.playlists[r].file
 			if err := d.update(r); err != nil {
-				return nil, err
+				return err
 			}
 			if !isUnchanged(before, d.playlists[r].file) {
 				changed, d.latest = true, nil
@@ -57,14 +79,44 @@ func (d *reader) read() (*Recording, error) {
 	}
 	before := len(d.absent)
 	maps.DeleteFunc(d.absent, func(name string, _ bool) bool { return !isAbsent(d.folder, name) })
-	if d.latest == nil || len(d.absent) != before {
-		var playlists [hls.Renditions]storedPlaylist
-		for r, p := range d.playlists {
-			playlists[r] = p.storedPlaylist
-		}
-		d.latest = newRecording(d.folder, playlists, maps.Clone(d.absent))
+	if len(d.absent) != before || d.searchDue && !isUnchanged(d.searched, statNearest(d.folder)) {
+		d.latest = nil
 	}
-	return d.latest, nil
+	return nil
+}
+
+// assemble sets latest.
+func (d *reader) assemble() (err error) {
+	var playlists [hls.Renditions]storedPlaylist
+	for r, p := range d.playlists {
+		playlists[r] = p.storedPlaylist
+	}
+	if d.searchDue {
+		search := finder{folder: d.folder, newest: &d.newest, known: d.known, found: map[string]stored{}}
+		d.searched = statNearest(d.folder)
+		if playlists, err = search.complete(playlists); err != nil {
+			return err
+		}
+		d.known, d.searchDue = search.found, hasUnlisted(playlists)
+	}
+	d.latest = newRecording(d.folder, playlists, maps.Clone(d.absent))
+	return nil
+}
+
+// recall has the next read search the folder, without reading the files of some segments that the playlists have named.
+func (d *reader) recall(segments []stored) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.planSearch(segments)
+}
+
+func (d *reader) planSearch(known []stored) {
+	if d.latest, d.searchDue = nil, true; d.known == nil {
+		d.known = map[string]stored{}
+	}
+	for _, s := range known {
+		d.known[s.name] = s
+	}
 }
 
 func (d *reader) update(r hls.Rendition) error {
@@ -82,6 +134,7 @@ func (d *reader) update(r hls.Rendition) error {
 		return err
 	}
 	if !known.isContinuedBy(file, found) {
+		d.planSearch(known.segments)
 		known = parsedFile{}
 	}
 	offset := known.size - int64(len(known.tail))

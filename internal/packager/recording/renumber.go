@@ -16,7 +16,7 @@ func (f *folder) isStranger(r hls.Rendition, last stored) bool {
 	return inUse && last.name != "" && !slices.ContainsFunc(f.recent[r], func(s stored) bool { return s.name == last.name })
 }
 
-// renumber has all playlists count their takes alike, and reads them again.
+// renumber has all playlists name their newest segments and count their takes alike, and reads them again.
 func (f *folder) renumber() error {
 	f.reached = nil
 	whole, err := f.reader.read()
@@ -24,9 +24,12 @@ func (f *folder) renumber() error {
 		return err
 	}
 	f.reader.hold(whole)
-	for r, playlist := range renumbered(whole.playlists) {
-		if err == nil && !slices.Equal(playlist.segments, whole.playlists[r].segments) {
-			err = f.replacePlaylist(hls.Rendition(r), playlist.text(playlist.ended))
+	playlists := renumbered(whole.playlists)
+	for _, grows := range []bool{false, true} { // after a crash, segments that are still unlisted show that the work is unfinished
+		for r, p := range playlists {
+			if err == nil && grows == (p.unlisted > 0) && (grows || p.renumbered || !slices.Equal(p.segments, whole.playlists[r].segments)) {
+				err = f.replacePlaylist(hls.Rendition(r), p.text(p.ended))
+			}
 		}
 	}
 	if f.reader.hold(nil); err != nil {
