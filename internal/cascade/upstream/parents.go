@@ -195,6 +195,7 @@ func (u *Parents) takeChunk(now mono.Time, l *Link, chunk *wire.Chunk) {
 		l.window.answer(l.queue)
 	} else {
 		u.repairs.live.count(now)
+		l.window.carried.count(now)
 	}
 }
 

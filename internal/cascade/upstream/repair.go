@@ -186,6 +186,7 @@ type repairWindow struct {
 	awaited     int
 	congestedAt mono.Time // when answers last filled a queue
 	earned      float64   // chunks beyond minWindow since then
+	carried     liveRate  // of this parent alone
 	leastRTT    time.Duration
 	measuredAt  mono.Time
 }
@@ -206,13 +207,14 @@ func (w *repairWindow) measure(now mono.Time, sample time.Duration) (queue time.
 }
 
 // room returns how many more chunks may be asked for. Until a queue has shown, that is a round trip's worth at full pace, times the factor.
+// After one, the window grows only with what this link is known to carry: by about 10 ms of its live chunks.
 func (w *repairWindow) room(now mono.Time, queue time.Duration, factor int) int {
 	if queue > deepQueue {
 		return queuedWindow - w.awaited
 	}
 	extra := int(hop.RequestBurst * w.leastRTT / requestInterval)
 	if w.congestedAt != 0 && now.Sub(w.congestedAt) < queueMemory {
-		extra, factor = min(extra, int(w.earned)), 1
+		return w.carried.factor()*minWindow + min(extra, int(w.earned)) - w.awaited
 	}
 	return factor*(minWindow+extra) - w.awaited
 }

@@ -42,6 +42,7 @@ type host struct {
 	doubts []*host     // those that its gossip has lost
 
 	estranged bool // it has never met one of the voters
+	seatless  bool // it is a packager, and not an edge
 
 	node      tree.Node        // nil while it is down
 	sink      *sink            // an edge's
@@ -90,7 +91,7 @@ func (h *host) start() {
 	}
 	node := tree.New(tree.Config{
 		Election: timing, AlwaysSelective: w.selective, MaxStreams: w.maxStreams, MaxRecords: w.maxRecords, StreamsPerTrunk: w.streamsPerTrunk,
-		Self: h.Peer, Network: h, Sink: h.sink,
+		Self: h.Peer, Network: h, Sink: h.sink, Seatless: h.seatless,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Log: w.log(h.Name),
 	})
 	h.node = node
