@@ -9,7 +9,7 @@ Of 340 scripts, 319 pass. The finds in the pages and those of `load` have no scr
 | Scripts | Result |
 |---|---|
 | history-10, 15, 17, 18, 24 | They show open bugs: [a death in a handshake](bugs/edge-dies-in-a-handshake.md), [a lost zone](bugs/a-lost-zone-is-not-covered.md), [a death in a takeover](bugs/edge-and-first-backup-fail-together.md), [a backup that fails with its arbiters](bugs/backup-and-arbiter-fail-together.md) and [a tied panel](bugs/tied-panel-elects-no-backup.md) |
-| crowd-7 | It [lost up to 0.4 s](bugs/busy-node-could-not-catch-up.md) in that run, and in one of three more |
+| crowd-7 | It reported a loss of up to 0.4 s in that run, and in one of three more. [Its own senders leave pictures out](bugs/busy-node-could-not-catch-up.md) |
 | access-13, packager-18 | They fail on verdicts that their bugs' files dispute |
 | operator-2, migrate-16, night-5 | They no longer reach their verdicts, because of fixes. operator-2 passed at f187c207 |
 | K29; clients-3, 4, 5, 6, 12, 22; operator-11, 18, 30 | They did not pass at f187c207 either |

@@ -2,7 +2,7 @@
 
 Ids: crowd-7 of f187c207
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester of crowds and many streams
 
@@ -12,10 +12,14 @@ Found by: a model tester of crowds and many streams
 
 **Fix.** The pace and the window of requests grow with the live rate. A packager with no edge skips only what its parent no longer has.
 
-**Cost.** Larger bursts from a parent to a busy child. The pace still falls when they are lost or queued.
+**The script's false verdicts.** After that fix, the script often said that one or two recordings lacked 0.4 s. Its senders leave a picture out when they wake late, and 4 ms are enough for those of streams 49 and 99. It calls ten missing pictures a loss.
+A copy whose senders log what they leave out gave that verdict in three runs, beside two to five busy loops. All 1,332 missing pictures had never been sent.
 
-**Result.** With real processes and a cut relay, none of 100 recordings lacked a picture in the first run.
+**A second cause.** On a far more loaded machine, 40 recordings did lose frames after the cut. An instrumented build showed that the window fell back to 64 chunks for 30 s after any queue on the link, and a wait for a processor looks like one. The packager then asked for about 13,000 chunks a second again.
+After a queue, the window now grows with the live rate of that link alone. The node's whole rate would not do, since a trunk may have one narrow link among wide ones.
 
-**What remains.** At 21062215, two of four runs lost up to 0.4 s in one or two of the 100 recordings. Other scripts ran on the machine meanwhile. There was no time to trace that, and no test shows it.
+**Cost.** Larger bursts from a parent to a busy child: after a queue, about 10 ms of the link's live chunks. The pace still falls when they are lost or queued.
 
-**Tests.** `TestABusyNodeLosesNoFrameWhenItsRelayDies` in `sim/treesim`. No test covers the packager's rule alone.
+**Limit.** A parent keeps 3 s of chunks. In runs with a load of over 100 on 32 cores, origins sent senders away and relays skipped even before the cut. The packager counted its skips as lost frames.
+
+**Tests.** `TestABusyNodeLosesNoFrameWhenItsRelayDies`, `TestABusyNodeCatchesUpAtARelayWhoseLinkHasLatelyHadAQueue` and `TestAPackagerSkipsNothingThatItsRelayStillHas` in `sim/treesim`. Without the second fix, the second test lost frames in three seeds of four.

@@ -18,7 +18,7 @@ The recorder keeps them for an hour after the stream's end, and the next sender'
 
 ## The cost
 
-The entries of up to an hour of each rendition stay in memory. [A copy that no sender follows](restore-over-an-ended-recording.md) still hides the take.
+The entries of up to an hour of each rendition stay in memory. [A copy that no sender follows](restore-over-an-ended-recording.md) needed another fix.
 
 ## The test
 

@@ -1,7 +1,7 @@
 # A backup that is copied over an ended recording hides its newer takes
 
-Ids: spool-8 (what is left of it)
-State: open
+Ids: spool-8 (what was left of it)
+State: partly fixed
 Found by: a test
 
 ## How it showed
@@ -10,16 +10,30 @@ A backup was copied into the folder of a stream whose last sender had left. That
 
 ## The cause
 
-The copy overwrites the playlists, which are the only list of the segments on disk. The packager mends them from its memory, and only when it next writes to them. It may have forgotten the segments an hour after the sender left, and does so at a restart.
+The copy overwrites the playlists, which were the only list of the segments. The packager mended them from its memory, and only when it next wrote to them. It forgot the segments an hour after the sender left, and at a restart.
 
 ## The fix
 
-[The recorder now remembers an ended stream for its next sender](restore-between-senders-drops-a-take.md). The rest needs a list on disk that no copy overwrites, which was not tried.
+Segments whose files are newer than a playlist's end now belong to the recording. The one reader that replays, exports, retention and the writer share looks for them whenever it meets a playlist that the writer has not left so. It makes their entries from the files, and the writer stores those before it adds another. The format is unchanged.
+
+With real processes, f187c207 exported 7 s of 21 s after such a copy, and this code all 21 s. It also exported the same frames from f187c207's folder before and after the copy.
+
+## What was tried
+
+- A second list on disk was not built. A backup overwrites it too unless its name changes at every segment, which would make files vanish under `cp` and `rsync`. It would not help older recordings either.
+- Searching every playlist when one had changed failed a test: a live playlist took in the backup's files, whose timeline lay ahead.
+- Taking in a single file after a live playlist failed seed 29 of the test of power cuts. The file that a crash had left was listed, and frames from before it then came again. Such a file is now left alone, so a crash is handled as before.
 
 ## The cost
 
-None.
+Opening a recording lists its folder. The hidden files are read whole, unless the packager remembers them, and the stream's replay and writer wait for that.
+A file does not hold everything that its entry did. `ahead` is estimated from the file's time, and only if it is positive. `late` is found again only for pauses that make a segment over 4 s long, so a replay can freeze for a layer's shorter pause.
 
-## The test
+## What remains
 
-`TestABackupThatIsCopiedInAfterTheLastSenderLosesNoTake` in `internal/packager/recording` is expected to fail.
+- Files from before a playlist's end are not taken in, since retention or `rm` may be about to delete them. So a later recording that is copied over an earlier one hides it.
+- A backup of a live stream that lacks just one segment looks like a crash, and hides that segment.
+
+## The tests
+
+`TestABackupThatIsCopiedInAfterTheLastSenderLosesNoTake`, and those of `unlisted_test.go` in `internal/packager/recording`. The last two there show what remains, and are expected to fail.

@@ -7,6 +7,8 @@
 package hls
 
 import (
+	"regexp"
+	"strconv"
 	"strings"
 
 	"spillway.example/spillway/internal/media"
@@ -101,6 +103,18 @@ func IsPart(name string) bool { return strings.HasPrefix(name, partPrefix) }
 
 // IsCutShort reports whether a segment's name says that its run ended in it.
 func IsCutShort(name string) bool { return strings.Contains(name, "-first") }
+
+var numbered = regexp.MustCompile(`-(\d{1,12})(-first\d+)?\.m4s$`)
+
+// BeginsBefore reports whether a segment's name shows that it begins before a position.
+func BeginsBefore(name string, position media.Position) bool {
+	fields := numbered.FindStringSubmatch(name)
+	if fields == nil {
+		return false
+	}
+	number, _ := strconv.ParseInt(fields[1], 10, 64) // the pattern allows only numbers that fit
+	return number < slotOf(position)
+}
 
 // part is a piece of a segment that can be fetched before the segment is closed.
 type part struct {

@@ -87,13 +87,15 @@ func hasUnlisted(playlists [hls.Renditions]storedPlaylist) bool {
 
 // unlisted describes a rendition's whole files that a playlist does not name, apart from those that retention has taken off it.
 func (f *finder) unlisted(r hls.Rendition, files []fs.DirEntry, p storedPlaylist, opus []stored) (segments []stored, _ error) {
-	listed, first, prefix, sound := make(map[string]bool, len(p.segments)), p.segments[0], r.String()+"-", spansOf(opus)
+	first, last := p.segments[0], p.segments[len(p.segments)-1]
+	listed, prefix, sound := make(map[string]bool, len(p.segments)), r.String()+"-", spansOf(opus)
 	for _, s := range p.segments {
 		listed[s.name] = true
 	}
 	for _, entry := range files {
 		name := entry.Name()
-		if !strings.HasPrefix(name, prefix) || listed[name] || !ownFile.MatchString(name) || !fileName.MatchString(name) || !entry.Type().IsRegular() {
+		if !strings.HasPrefix(name, prefix) || listed[name] || hls.BeginsBefore(name, last.earliestNext()) ||
+			!ownFile.MatchString(name) || !fileName.MatchString(name) || !entry.Type().IsRegular() {
 			continue
 		}
 		s := f.known[name]
@@ -102,9 +104,9 @@ func (f *finder) unlisted(r hls.Rendition, files []fs.DirEntry, p storedPlaylist
 			continue
 		} else if err == nil && file.Size() != int64(s.bytes) {
 			s, err = f.describe(r, file, sound)
-			s.ahead = aheadOf(s, file.ModTime(), p.segments[len(p.segments)-1])
+			s.ahead = aheadOf(s, file.ModTime(), last)
 		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) { // the latter is another user's
 			return nil, err
 		} else if err == nil && s.publication != 0 {
 			s.take, f.found[name] = first.take, s
@@ -166,8 +168,10 @@ func publicationAt(spans []stored, s stored) (publication media.PublicationName)
 	return publication
 }
 
+// earliestNext returns the least position of a later segment. A publication continues the timeline, or begins a new one at the time of day.
+func (s stored) earliestNext() media.Position { return s.start - max(s.ahead, 0) }
+
 // newerThan returns the segments that were recorded after the listed ones, in their order.
-// A publication continues the timeline of the one before it, or begins a new one at the time of day.
 func newerThan(listed, segments []stored) []stored {
 	slices.SortStableFunc(segments, func(a, b stored) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.end, a.end)) })
 	last, firsts := listed[len(listed)-1], map[media.PublicationName]stored{}
@@ -178,7 +182,7 @@ func newerThan(listed, segments []stored) []stored {
 		delete(firsts, s.publication)
 	}
 	segments = slices.DeleteFunc(segments, func(s stored) bool {
-		return s.publication != last.publication && firsts[s.publication].start < last.start-max(last.ahead, 0)
+		return s.publication != last.publication && firsts[s.publication].start < last.earliestNext()
 	})
 	slices.SortStableFunc(segments, func(a, b stored) int {
 		a, b = firsts[a.publication], firsts[b.publication]

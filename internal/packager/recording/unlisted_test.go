@@ -188,3 +188,19 @@ func TestALaterRecordingThatIsCopiedOverAnEarlierOneHidesNoTake(t *testing.T) {
 		t.Errorf("the recording has %d of 2 takes", takes)
 	}
 }
+
+func TestABackupOfALiveStreamThatLacksOneSegmentHidesNone(t *testing.T) {
+	if testkit.ExpectFailure(t, "the last segment is hidden") {
+		return
+	}
+	dir, backup, truth := t.TempDir(), t.TempDir(), segmentsOf(1, 2*time.Second, 0, 6)
+	live := testkit.Must(openFolder(backup, game, noSync))
+	for _, s := range truth[:len(truth)-1] {
+		testkit.Must(0, live.store(s))
+	}
+	recordInTime(t, dir, truth)
+	copyFiles(folderOf(backup, game), folderOf(dir, game))
+	if len(named(t, dir, truth)) != len(truth) {
+		t.Error("the last segment is hidden")
+	}
+}
