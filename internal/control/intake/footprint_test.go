@@ -11,7 +11,6 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,16 +20,18 @@ import (
 // lingering is a client's connection that stays open when its client has gone, so that only the server's side takes memory.
 type lingering struct {
 	net.Conn
-	gone *atomic.Bool
+	gone <-chan struct{}
 }
 
 func (c lingering) Close() error { return c.SetReadDeadline(time.Unix(1, 0)) }
 
 func (c lingering) Write(p []byte) (int, error) {
-	if c.gone.Load() {
+	select {
+	case <-c.gone:
 		return len(p), nil
+	default:
+		return c.Conn.Write(p)
 	}
-	return c.Conn.Write(p)
 }
 
 func inUse() int {
@@ -43,6 +44,7 @@ func inUse() int {
 
 func TestConnectionsTakeNoMoreThanTheyAreCharged(t *testing.T) {
 	testkit.Slow(t)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4)) // the runtime keeps spare stacks for each core, which no connection holds
 	const visitors = 200
 	module := strings.Repeat("x", 20_000)
 	for _, c := range []struct {
@@ -57,12 +59,15 @@ func TestConnectionsTakeNoMoreThanTheyAreCharged(t *testing.T) {
 				}
 			})
 			visit := func() {
-				var gone atomic.Bool
+				present, leave := context.WithCancel(t.Context())
+				defer leave() // CloseIdleConnections would miss a client that is still winding up its last request
 				transport := server.Client().Transport.(*http.Transport).Clone()
 				transport.DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
 					conn := testkit.Must(net.Dial(network, address))
 					t.Cleanup(func() { conn.Close() })
-					return lingering{conn, &gone}, nil
+					client := lingering{conn, present.Done()}
+					context.AfterFunc(present, func() { client.Close() })
+					return client, nil
 				}
 				ask := func(path string, body int) {
 					reply, err := transport.RoundTrip(testkit.Must(http.NewRequest(http.MethodPut, server.URL+path, strings.NewReader(strings.Repeat("v", body)))))
@@ -80,8 +85,6 @@ func TestConnectionsTakeNoMoreThanTheyAreCharged(t *testing.T) {
 				}
 				modules.Wait()
 				ask("/", c.offer)
-				gone.Store(true)
-				transport.CloseIdleConnections()
 			}
 			before := inUse()
 			for range visitors {
