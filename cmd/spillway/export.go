@@ -49,6 +49,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	case clip.Has(hls.Opus) && !clip.Has(audio):
 		return errors.New("the recording has no AAC, because its packager had no ffmpeg: leave out --audio")
 	}
+	clip = whole.Between(whole.KeyframeBefore(c.From), c.To)
 	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err

@@ -27,6 +27,9 @@ type cutter struct {
 	listed  bool          // whether live playlists have that segment
 	samples int           // in that segment
 	pending []cmaf.Sample // of the open part
+
+	interval media.Position // between the held sample and the one before
+	paused   bool           // there has been a pause since the last keyframe before the held sample
 }
 
 // begin takes the run's first sample, a keyframe. If the publication had samples before it, then one of those may have begun this slot's segment.
@@ -41,6 +44,8 @@ func (c *cutter) add(next cmaf.Sample) {
 	sample := c.held
 	c.held = next
 	c.cutBefore(sample, slotOf(next.Position) > slotOf(sample.Position))
+	interval := next.Position - sample.Position
+	c.paused, c.interval = c.paused && !sample.Key() || isPause(interval, c.interval), interval
 	if len(c.pending) > 0 && next.Position-c.pending[0].Position > partTarget {
 		c.closePart(sample.Position, false)
 	}
@@ -68,6 +73,8 @@ func (c *cutter) cutBefore(sample cmaf.Sample, lastOfSlot bool) {
 		c.openSegment(sample, true)
 	} else if c.segment == nil { // other packagers may have begun this slot's segment earlier, so its rest is only recorded
 		c.openSegment(sample, false)
+	} else if c.rendition.IsVideo() && c.paused && sample.Key() && c.segment.Resumes == 0 {
+		c.segment.Resumes = sample.Position
 	}
 }
 

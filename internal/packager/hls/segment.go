@@ -76,6 +76,8 @@ type Segment struct {
 	Idle media.Position
 	// Paused says that its layer stood still for that time, and that another layer has more of its pictures.
 	Paused bool
+	// Resumes is where its pictures go on after a pause, if that is not at its start. A recording divides it there.
+	Resumes media.Position
 	// Ahead is how far its positions lie ahead of the time of day. It is zero while they are about right.
 	Ahead media.Position
 

@@ -26,10 +26,32 @@ func (r *Recording) Between(from, to time.Time) *Recording {
 	return clip
 }
 
+// KeyframeBefore returns a time itself, unless the pictures there depend on those before a long break. Then it returns that of their keyframe.
+// An export can decode across the break, which a replay cannot.
+func (r *Recording) KeyframeBefore(from time.Time) time.Time {
+	i := slices.IndexFunc(r.takes, func(t take) bool { return t.endedAt.After(from) })
+	if i < 0 {
+		return from
+	}
+	pictures := r.takes[i].since(from, r.takes[i].bestPictures())
+	for ; i > 0 && len(pictures) > 0 && !pictures[0].independent; i-- {
+		if earlier := r.takes[i-1].bestPictures(); len(earlier) > 0 {
+			pictures = fromKeyframe(earlier, len(earlier)-1)
+			from = pictures[0].timeOf(pictures[0].start + rounding)
+		}
+	}
+	return from
+}
+
+// since returns those of some segments of the take that are needed from a time on.
+func (t *take) since(from time.Time, segments []stored) []stored {
+	return fromKeyframe(segments, slices.IndexFunc(segments, func(s stored) bool { return s.timeOf(min(s.end, t.end)).After(from) }))
+}
+
 func (t *take) between(from, to time.Time) (kept take) {
 	isAfter := func(s stored) bool { return !to.IsZero() && !s.timeOf(s.start).Before(to) }
 	covering := func(segments []stored) []stored {
-		segments = fromKeyframe(segments, slices.IndexFunc(segments, func(s stored) bool { return s.timeOf(min(s.end, t.end)).After(from) }))
+		segments = t.since(from, segments)
 		if after := slices.IndexFunc(segments, isAfter); after >= 0 {
 			return segments[:after]
 		}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/cmaf"
@@ -126,7 +127,14 @@ func (r *Recording) OnDisk() (rest *Recording, missing []string) {
 
 // layOut returns the file's tracks, and its segments in the order of their times.
 func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments []exported, err error) {
-	picks := []func(take) []stored{func(t take) []stored { return cutAt(slices.Clone(t.bestPictures()), t.end) }}
+	var last stored // of the video so far
+	picks := []func(take) []stored{func(t take) []stored {
+		pictures := decodableAfter(last, t.bestPictures())
+		if len(pictures) > 0 {
+			last = pictures[len(pictures)-1]
+		}
+		return cutAt(slices.Clone(pictures), t.end)
+	}}
 	if r.Has(audio) {
 		picks = append(picks, func(t take) []stored {
 			t.trimmed, t.listedFrom[audio] = false, 0 // a file has no numbers to keep
@@ -162,6 +170,15 @@ func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments [
 	}
 	slices.SortStableFunc(segments, func(a, b exported) int { return cmp.Compare(a.at, b.at) })
 	return tracks, segments, nil
+}
+
+// decodableAfter leaves out a take's pictures before its first keyframe, unless the last segment before the break has their references.
+func decodableAfter(last stored, pictures []stored) []stored {
+	layer, _, _ := strings.Cut(last.name, "-")
+	for len(pictures) > 0 && !pictures[0].independent && (!pictures[0].follows(last) || !strings.HasPrefix(pictures[0].name, layer)) {
+		pictures = pictures[1:]
+	}
+	return pictures
 }
 
 // Has reports whether any of the recording is stored in a rendition.

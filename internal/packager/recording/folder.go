@@ -204,25 +204,29 @@ func (f *folder) store(segment *hls.Segment) error {
 		return err
 	}
 	r := segment.Rendition
-	segment, overlapped := f.unstored(segment)
-	if segment == nil {
+	rest, overlapped := f.unstored(segment)
+	if rest == nil {
 		f.overlaps[r] = overlapped
 		return f.syncPath(filepath.Join(f.path, r.Playlist())) // whoever listed it may not have got that far
 	}
-	s := entryOf(segment)
+	piece := untilResumed(rest)
+	s := entryOf(piece)
 	if !f.continuesWith(r, s) {
 		return errUnusable
 	}
 	s.take = f.takeOf(r, s)
 	s.late = segment.Paused || f.comesLate(r, s)
-	if err := f.createFiles(segment); err != nil {
+	if err := f.createFiles(piece); err != nil {
 		return err
 	}
 	if err := f.list(r, s); err != nil {
 		return err
 	}
-	f.recent[r], f.overlaps[r] = lastOf(append(f.recent[r], s)), overlapped
-	f.lost, f.unrestored = f.lost+f.unrestored, 0
+	f.recent[r], f.lost, f.unrestored = lastOf(append(f.recent[r], s)), f.lost+f.unrestored, 0
+	if piece != rest {
+		return f.store(segment)
+	}
+	f.overlaps[r] = overlapped
 	return f.writeIndex()
 }
 

@@ -41,9 +41,37 @@ func (f *folder) unstored(segment *hls.Segment) (*hls.Segment, overlap) {
 	if len(samples) == 0 {
 		return nil, overlap{s.end, last.name, false}
 	}
+	afterPause := samples[0].Position-reached > hls.MinLayerPause
+	if afterPause && samples[0].Key() {
+		reached = samples[0].Position
+	}
 	rest := *segment
 	rest.Name = fmt.Sprintf("%s-from%d.m4s", strings.TrimSuffix(s.name, ".m4s"), reached)
 	rest.Start, rest.End = reached, max(s.end, reached+media.Position(len(samples))*cmaf.MinSampleLength)
 	rest.Independent, rest.Data = samples[0].Key(), segment.Init.Fit(samples, rest.Start, rest.End)
+	if rest.Resumes <= max(samples[0].Position+rounding, reached+cmaf.LastPictureLength) { // Fit may have moved a picture across it
+		rest.Resumes = 0
+	}
+	if afterPause && !rest.Independent { // its first picture is held through the pause, which only a segment's last may be
+		if len(samples) > 1 {
+			rest.Resumes = samples[1].Position
+		} else {
+			rest.Idle = rest.End - rest.Start - cmaf.LastPictureLength
+		}
+	}
 	return &rest, overlap{s.end, rest.Name, true}
+}
+
+// untilResumed returns the part of a segment before its pictures go on after a pause, or else all of it.
+// Replays and exports see only the pauses at the ends of segments, and only the keyframes at their starts.
+func untilResumed(segment *hls.Segment) *hls.Segment {
+	if segment.Resumes <= segment.Start+2*rounding {
+		return segment
+	}
+	samples, _ := segment.Init.Samples(segment.Data, 0, segment.Resumes-rounding) // the packager has just made it
+	head := *segment
+	name, _, _ := strings.Cut(strings.TrimSuffix(segment.Name, ".m4s"), "-first") // its run does not end here
+	head.Name, head.End = fmt.Sprintf("%s-until%d.m4s", name, segment.Resumes), segment.Resumes
+	head.Idle, head.Data = max(head.End-samples[len(samples)-1].Position-cmaf.LastPictureLength, 0), segment.Init.Fragment(samples, head.End)
+	return &head
 }

@@ -134,11 +134,12 @@ func TestALayerKeepsItsNumbersWhenItsOwnSegmentsHaveExpired(t *testing.T) {
 // expireBySeconds lets 45 s of a recording expire, and fails if a number of its replay ever stands for two entries.
 func expireBySeconds(t *testing.T, tracks ...[]*media.Frame) {
 	t.Helper()
-	dir, segments := t.TempDir(), packaged(tracks...)
-	record(t, dir, segments)
+	dir, recording := recorded(t, tracks...)
 	f, names := testkit.Must(openFolder(dir, game, noSync)), map[[2]int]string{}
-	for _, s := range segments {
-		testkit.Must(0, os.Chtimes(filepath.Join(f.path, s.Name), time.Time{}, hls.Time(s.End)))
+	for r := range hls.Renditions {
+		for _, s := range recording.segments(r) {
+			testkit.Must(0, os.Chtimes(filepath.Join(f.path, s.name), time.Time{}, hls.Time(s.end)))
+		}
 	}
 	for limit := noon; limit < noon+45*media.Second; limit += media.Second {
 		testkit.Must(0, f.expire(hls.Time(limit), true))

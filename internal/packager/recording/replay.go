@@ -159,13 +159,14 @@ func (r *Recording) Length() (length time.Duration) {
 	return length
 }
 
-// Covered returns for how much time the recording's fullest rendition has frames. Unlike Length, it leaves out all holes.
+// Covered returns for how much time the recording's fullest rendition has frames. Unlike Length, it leaves out all holes,
+// and counts a picture that is held only for as long as a replay lists it.
 func (r *Recording) Covered() (longest time.Duration) {
 	for rendition := range hls.Renditions {
 		var covered time.Duration
 		for _, t := range r.takes {
 			for _, s := range t.segments[rendition] {
-				covered += (s.end - s.start).Duration()
+				covered += (min(s.end, t.end, s.start+hls.MaxSegmentLength) - s.start).Duration()
 			}
 		}
 		longest = max(longest, covered)

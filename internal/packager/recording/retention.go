@@ -140,7 +140,7 @@ func (f *folder) expire(before time.Time, ended bool) error {
 	removed, err := f.removeMedia(before, needed)
 	if err == nil && kept.namesNothing() && (changed || removed) {
 		err = errors.Join(f.rewrite(kept, ended), f.remove(scratchName), f.remove(indexName))
-		_, _ = os.Remove(f.path), os.Remove(filepath.Dir(f.path)) // a folder with anything else in it stays
+		_, _ = syscall.Rmdir(f.path), syscall.Rmdir(filepath.Dir(f.path)) // a symbolic link stays, as does a folder with anything else in it
 	}
 	return err
 }

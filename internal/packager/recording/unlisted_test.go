@@ -23,8 +23,10 @@ import (
 func recordInTime(t *testing.T, dir string, segments []*hls.Segment) {
 	t.Helper()
 	record(t, dir, segments)
-	for _, s := range segments {
-		testkit.Must(0, os.Chtimes(filepath.Join(folderOf(dir, game), s.Name), time.Time{}, hls.Time(s.End-s.Ahead)))
+	for _, playlist := range testkit.Must(Read(dir, game)).playlists {
+		for _, s := range playlist.segments {
+			testkit.Must(0, os.Chtimes(filepath.Join(folderOf(dir, game), s.name), time.Time{}, s.timeOf(s.end)))
+		}
 	}
 }
 

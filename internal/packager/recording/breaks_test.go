@@ -1,0 +1,176 @@
+package recording
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
+	"spillway.example/spillway/internal/packager/hls"
+	"spillway.example/spillway/internal/packager/hlstest"
+)
+
+func afterNoon(seconds float64) media.Position {
+	return noon + media.Position(seconds*float64(media.Second))
+}
+
+// standingStill has a sender stop at a time, and go on with its next frame after a break. Both are in seconds.
+func standingStill(at, length float64, tracks ...[]*media.Frame) []*media.Frame {
+	frames := slices.Concat(tracks...)
+	for _, frame := range frames {
+		if frame.Position >= afterNoon(at) {
+			frame.Position += afterNoon(length) - noon
+		}
+	}
+	return frames
+}
+
+func recorded(t *testing.T, tracks ...[]*media.Frame) (dir string, _ *Recording) {
+	dir = t.TempDir()
+	record(t, dir, packaged(tracks...))
+	return dir, testkit.Must(Read(dir, game))
+}
+
+// decodedPictures counts those of an export, which must all be decodable.
+func decodedPictures(t *testing.T, recording *Recording) int {
+	t.Helper()
+	var decoder hlstest.Decoder
+	tracks, segments, err := recording.layOut(hls.Opus)
+	testkit.Must(0, err)
+	for _, s := range segments {
+		if s.track == 0 {
+			decoder.Play(t, testkit.Must(recording.readSegment(tracks[0], s.stored)))
+		}
+	}
+	return len(decoder.Frames)
+}
+
+// picturesInReplay counts those of the lowest layer, without stills.
+func picturesInReplay(t *testing.T, dir string, recording *Recording) int {
+	t.Helper()
+	var decoder hlstest.Decoder
+	for _, entry := range recording.Playlist(0, true).Entries {
+		if made := madeName.FindStringSubmatch(entry.Name); entry.Name != "" && (made == nil || made[1] != stillKind) {
+			decoder.Play(t, testkit.Must(ReadFile(dir, game, entry.Name)))
+		}
+	}
+	return len(decoder.Frames)
+}
+
+func TestRetentionLeavesSymbolicLinksToFolders(t *testing.T) {
+	for _, linked := range []string{"cup", "cup/game"} {
+		dir := t.TempDir()
+		link := filepath.Join(dir, linked)
+		testkit.Must(0, os.MkdirAll(filepath.Dir(link), 0o750))
+		testkit.Must(0, os.Symlink(t.TempDir(), link))
+		record(t, dir, segmentsOf(1, 2*time.Second, 0, 6))
+		testkit.Must(0, testkit.Must(openFolder(dir, game, noSync)).expire(time.Now().Add(time.Hour), true))
+		if _, err := os.Stat(link); err != nil || !testkit.Must(Read(dir, game)).Empty() {
+			t.Errorf("the link %s has gone, or the recording has not: %v", linked, err)
+		}
+	}
+}
+
+func TestAPackagerThatRestartsInASendersBreakLosesNoFrame(t *testing.T) {
+	t.Parallel()
+	for _, group := range []time.Duration{2 * time.Second, 6 * time.Second} {
+		for _, at := range []float64{6.35, 7.85, 7.95} {
+			for _, length := range []float64{1, 5, 15} {
+				restartAt(t, afterNoon(at), standingStill(at, length, trackWithGroups(group, 1, 0, 0, 20), trackOf(1, media.Audio, 0, 20)))
+			}
+		}
+	}
+}
+
+func TestAPackagerThatRestartsNearAPauseStoresEachFrameOnce(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		sender := hlstest.Sender{
+			Publication: media.Publication{Name: 1}, FrameRate: []int{2, 10, 30, 60}[seed%4], Height: 90,
+			Group: time.Duration(300+random.IntN(5000)) * time.Millisecond, Faults: random,
+		}
+		frames, at, length := sender.Frames(noon, afterNoon(20)), 3+8*random.Float64(), []float64{0.5, 1.2, 5, 15}[random.IntN(4)]
+		restartAt(t, afterNoon(at+length-0.3+0.8*random.Float64()), standingStill(at, length, frames))
+	}
+}
+
+// restartAt stops a packager at a position, and gives the next one all the frames. The export must have each of them once.
+func restartAt(t *testing.T, stop media.Position, frames []*media.Frame) {
+	t.Helper()
+	dir, truth := t.TempDir(), packaged(frames)
+	record(t, dir, packaged(slices.DeleteFunc(slices.Clone(frames), func(f *media.Frame) bool { return f.Position >= stop })))
+	record(t, dir, truth)
+	for track, got := range exportedFrames(t, testkit.Must(Read(dir, game))) {
+		want := slices.DeleteFunc(framesOf(t, truth, []hls.Rendition{0, hls.Opus}[track]), func(frame []byte) bool { return bytes.Equal(frame, cmaf.OpusSilence) })
+		if !slices.EqualFunc(got, want, bytes.Equal) {
+			t.Errorf("after a stop at %v, track %d has %d frames of %d", (stop - noon).Duration(), track, len(got), len(want))
+		}
+	}
+}
+
+func TestAnExportFromAfterALongBreakBeginsAtTheKeyframeBeforeIt(t *testing.T) {
+	_, whole := recorded(t, standingStill(6.35, 15, trackWithGroups(6*time.Second, 1, 0, 0, 20), trackOf(1, media.Audio, 0, 20)))
+	if got := decodedPictures(t, whole); got != 200 {
+		t.Errorf("the whole export has %d pictures", got)
+	}
+	for _, at := range []float64{14, 23} {
+		from := hls.Time(afterNoon(at))
+		if got := decodedPictures(t, whole.Between(whole.KeyframeBefore(from), time.Time{})); got != 140 {
+			t.Errorf("the export from %v s has %d pictures", at, got)
+		}
+		if got := decodedPictures(t, whole.Between(from, time.Time{})); got != 80 {
+			t.Errorf("without the earlier take, the export from %v s has %d pictures", at, got)
+		}
+	}
+}
+
+func TestAReplayGoesOnAtTheFirstKeyframeAfterALongBreak(t *testing.T) {
+	before := standingStill(6.35, 14, trackOf(1, 0, 0, 6.5), trackOf(1, media.Audio, 0, 14)) // one picture comes after the break
+	dir, whole := recorded(t, before, trackOf(1, 0, 20.5, 28))
+	if replayed, exported := picturesInReplay(t, dir, whole), decodedPictures(t, whole); replayed != 139 || exported != 140 {
+		t.Errorf("of 140 pictures, the replay has %d and the export %d", replayed, exported)
+	}
+}
+
+func TestAReplayHasThePicturesBetweenALongBreakAndTheNextKeyframe(t *testing.T) {
+	if testkit.ExpectFailure(t, "the replay has 124 of 140 pictures") {
+		return
+	}
+	dir, whole := recorded(t, standingStill(6.35, 14, trackOf(1, 0, 0, 14), trackOf(1, media.Audio, 0, 14)))
+	if got := picturesInReplay(t, dir, whole); got != 140 {
+		t.Errorf("the replay has %d of 140 pictures", got)
+	}
+}
+
+func TestALongBreakWithinAGroupTakesNoTimeWithoutAudio(t *testing.T) {
+	if testkit.ExpectFailure(t, "the recording plays for 39s") {
+		return
+	}
+	if _, whole := recorded(t, standingStill(6.35, 25, trackOf(1, 0, 0, 14))); whole.Length() > 15*time.Second {
+		t.Errorf("the recording plays for %v", whole.Length().Round(time.Second))
+	}
+}
+
+func TestABreakDoesNotCountAsRecorded(t *testing.T) {
+	for length, most := range map[float64]time.Duration{30: 14 * time.Second, 9: 16 * time.Second} { // a replay holds a picture for a while
+		_, whole := recorded(t, standingStill(5.99, length, trackOf(1, 0, 0, 14), trackOf(1, media.Audio, 0, 14)))
+		if got := whole.Covered(); got < 13500*time.Millisecond || got > most {
+			t.Errorf("14 s with a break of %v s count as %v", length, got)
+		}
+	}
+}
+
+func TestAnExportFillsALayersPauseWithinOneSegment(t *testing.T) {
+	tracks := [][]*media.Frame{trackOf(1, 0, 0, 50), trackOf(1, 1, 0, 6.3), trackOf(1, 1, 7.7, 50), trackOf(1, media.Audio, 0, 50)}
+	if _, whole := recorded(t, tracks...); decodedPictures(t, whole) != 500 {
+		t.Errorf("the export has %d of 500 pictures", decodedPictures(t, whole))
+	}
+	expireBySeconds(t, tracks...)
+}

@@ -1,0 +1,17 @@
+# A long break within a group of pictures
+
+Ids: shelf-3 and part of shelf-4, of 7c3d1276
+State: partly fixed
+Found by: a model tester of the operator's tools
+
+**How it showed.** A sender stood still for 15 s and went on without a keyframe. `export --from` a time in the break began with 48 pictures that could not be decoded, and the replay lacked those.
+Without audio, such a break of 25 s kept its time in the replay and the export.
+
+**Cause.** The sound begins a new take after the break, and the pictures in it depend on the take before.
+
+**Fix.** An export takes a take's first pictures only if it has their references. `--from` goes back across the break to their keyframe. That costs nothing.
+
+**What is left.** A player resets its decoder between takes, so a replay shows a still until the next keyframe. Without audio the pictures stay in the old take, which keeps the break's time.
+Beginning a new take there would lose every picture of slides that come over 10 s apart. Both need takes that can be joined without a discontinuity, which we did not try.
+
+**Tests.** `TestAnExportFromAfterALongBreakBeginsAtTheKeyframeBeforeIt`. `TestAReplayHasThePicturesBetweenALongBreakAndTheNextKeyframe` and `TestALongBreakWithinAGroupTakesNoTimeWithoutAudio` are expected to fail.
