@@ -23,6 +23,7 @@ func init() {
 	schedules["webhooks-lone-origin"] = schedule{webhooksLoneOrigin, 4}
 	schedules["webhooks-brief-senders"] = schedule{webhooksOfBriefSenders, 4}
 	schedules["webhooks-origins-take-turns"] = schedule{webhooksOriginsTakeTurns, 4}
+	schedules["webhooks-past-a-cut-link"] = schedule{webhooksPastACutLink, 4}
 }
 
 // receiver is an operator's back end.
@@ -122,6 +123,21 @@ func webhooksOriginDies(w *world) {
 }
 
 // webhooksAcrossASplit parts an origin and an edge from the sender. Its stream has not ended.
+// webhooksPastACutLink ends a stream while the origins reach every node but each other. Only the sender's knows when and why.
+func webhooksPastACutLink(w *world) {
+	r := w.receiveWebhooks(false)
+	l, _ := w.smallLayout(seats, 2)
+	origin := oneOf(w, "origin-1", "origin-2")
+	l.origins, l.senderQuery = 2, "?origin="+origin
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	w.cutLink(w.origins[0], w.origins[1])
+	time.Sleep(between(w, 15*time.Second, 30*time.Second))
+	w.sender.leave()
+	time.Sleep(time.Minute)
+	w.expectEvents(r, "started "+origin, "ended "+origin+" stopped")
+}
+
 func webhooksAcrossASplit(w *world) {
 	r := w.receiveWebhooks(false)
 	l, _ := w.smallLayout(seats, 2)

@@ -138,8 +138,7 @@ func (s *Service) round(ctx context.Context) {
 	found.reports = peers.Call(ctx, s.config.Peers, origins, reportCall, struct{}{})
 	rank, delivered := s.followOthers(ctx, found.reports)
 	if found.whole = knowsFleet && len(found.reports) == len(origins); !found.whole {
-		found.notLive, found.silentGone = s.askEdges(ctx, peers.Silent(origins, found.reports))
-		found.othersGone = found.silentGone && s.config.KnowsFleet()
+		s.askEdges(ctx, &found, peers.Silent(origins, found.reports))
 	}
 	if time.Since(found.began) > roundInterval/2 { // its own senders may have changed meanwhile
 		found.reports[s.config.Name] = s.config.Senders()
@@ -224,29 +223,42 @@ func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (
 	return rank, delivered
 }
 
-// askEdges asks a few edges about the streams that are missing from the reports, and about the origins that gave none.
-func (s *Service) askEdges(ctx context.Context, silent []string) (notLive []media.StreamID, gone bool) {
+// askEdges asks a few edges about the streams that are missing from a round's reports, and about the origins that gave none.
+func (s *Service) askEdges(ctx context.Context, found *survey, silent []string) {
 	s.mu.Lock()
 	missing := s.tracker.missing(time.Now())
 	s.mu.Unlock()
 	if len(missing) == 0 {
-		return nil, false
+		return
 	}
-	var edges []string
-	for _, edge := range fleet.Sample(slices.DeleteFunc(slices.Clone(s.config.Members().Alive), func(m fleet.Member) bool { return !m.Has(fleet.Edge) }), witnessEdges) {
-		edges = append(edges, edge.Name)
-	}
-	var both sync.WaitGroup
-	both.Go(func() {
-		for _, answer := range peers.Call(ctx, s.config.Peers, edges, GoneCall, silent) {
-			gone = gone || answer
+	alive := s.config.Members().Alive
+	for _, m := range alive {
+		if slices.Contains(silent, m.Name) {
+			found.cutOff = append(found.cutOff, m.Name)
 		}
-	})
+	}
+	edges := witnesses(alive)
+	var gone map[string]bool
+	var both sync.WaitGroup
+	both.Go(func() { gone = peers.Call(ctx, s.config.Peers, edges, GoneCall, silent) })
 	for _, streams := range peers.Call(ctx, s.config.Peers, edges, NotLiveCall, missing[:min(len(missing), pageEvents)]) {
-		notLive = append(notLive, streams...)
+		found.notLive = append(found.notLive, streams...)
 	}
 	both.Wait()
-	return notLive, gone
+	found.silentGone = slices.Contains(slices.Collect(maps.Values(gone)), true)
+	found.othersGone = found.silentGone && s.config.KnowsFleet()
+}
+
+// witnesses returns the names of a few edges. In a fleet without any, packagers stand in.
+func witnesses(alive []fleet.Member) (names []string) {
+	role := fleet.Edge
+	if !slices.ContainsFunc(alive, func(m fleet.Member) bool { return m.Has(role) }) {
+		role = fleet.Packager
+	}
+	for _, m := range fleet.Sample(slices.DeleteFunc(slices.Clone(alive), func(m fleet.Member) bool { return !m.Has(role) }), witnessEdges) {
+		names = append(names, m.Name)
+	}
+	return names
 }
 
 // startDue is called with mu held.

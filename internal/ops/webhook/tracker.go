@@ -75,6 +75,7 @@ type survey struct {
 	notLive    []media.StreamID // an edge would tell viewers that these are not live
 	silentGone bool             // an edge takes the origins that did not answer for dead, and sees no sign of a split
 	othersGone bool             // and this origin has met all that there are
+	cutOff     []string         // the origins that did not answer, although gossip shows them alive
 }
 
 // sighting is what one round has shown of a stream.
@@ -195,8 +196,9 @@ func (t *tracker) noteMissing(now time.Time, s *stream, seen sighting, round sur
 		s.offAirAt = time.Time{}
 		return
 	}
-	// Origins that run, and have not answered, may know of later sessions.
-	informed := round.whole || round.silentGone || now.Sub(s.offAirAt) >= standInDelay
+	// Origins that run, and have not answered, may know of later sessions. The session's own knows when and why it ended.
+	leftToItsOrigin := !s.Goodbye && slices.Contains(round.cutOff, s.Latest.Airing.Origin)
+	informed := round.whole || round.silentGone || now.Sub(s.offAirAt) >= standInDelay && !leftToItsOrigin
 	if informed && now.Sub(s.missingAt) >= grace {
 		t.change(now, s, func() { s.add(s.end(reason)) })
 	}
