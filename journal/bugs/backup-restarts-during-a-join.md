@@ -10,6 +10,6 @@ A model tester of the record of requests showed it on real processes, as history
 
 **Fix.** The backup [looks for the viewer](backups-lost-for-good.md) at the address that the owner knows. That fails if the viewer's NAT gives each peer another port.
 
-**Test.** The schedule `outlive-a-backups-restart` failed 12 of 12 seeds before.
+**Test.** The schedule `outlive-a-backups-restart` failed 12 of 12 seeds before. `TestKnownIssues/a-nat-bars-a-late-backup` has such a NAT, and is expected to fail.
 
 The third viewer had both its backups alive, and its edge's tunnel was dropping packets. It was not traced.

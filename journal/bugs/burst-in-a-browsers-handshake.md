@@ -23,6 +23,7 @@ A longer wait in the player would break P4 when an edge is cut off in the handsh
 If such an offer has also waited in an edge's line, the two waits add up: in the simulation up to 18 of a crowd of 100 had their picture after 3 to 3.5 s. Each had the client's own reason by then, nearly always `no-connection`.
 
 **Tests.** The schedule `handshake-bursts`, in which 47 of 80 viewers move without the fix; `silent-handshakes` for the bounds; `TestAViewerWhoseHelloIsOverdueIsCheckedOnEachOfItsPaths`.
+`TestKnownIssues/a-long-burst-ends-a-handshake` is expected to fail, with a burst of 40.
 
 ## What it costs GStreamer on a long path (edgy-1)
 

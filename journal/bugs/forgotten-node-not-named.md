@@ -17,4 +17,4 @@ The reverse also holds: a node without `--state-dir` that has met no other since
 
 **What remains.** A node that is cut off for over a week, or in the second after it joined, is still forgotten. A node without a disk or a peer still accepts every token. It could refuse all, but then no node of a fleet without revocations could start during a split.
 
-**Tests.** The schedule `revocations-forgotten-node`, which was an expected failure, and `TestTheRollKeepsALostNodeForAWeekAndNoDrainedOne`. `TestKnownIssues/a-node-without-a-disk-starts-cut-off` shows the node without a disk or a peer. What remains has no expected failure.
+**Tests.** The schedule `revocations-forgotten-node`, which was an expected failure, and `TestTheRollKeepsALostNodeForAWeekAndNoDrainedOne`. `TestKnownIssues/a-node-without-a-disk-starts-cut-off` shows the node without a disk or a peer. `TestTheRollKeepsANodeThatIsCutOffForOverAWeek` is expected to fail too.

@@ -32,6 +32,6 @@ That, and the packets for the other SSRCs, now follow the second takeover, while
 
 **Review.** A model reviewer who did not write the change read the changed schedules. Both expected failures became checks that must pass, with the same faults and limits. The check of repairs in `migrateCrashesInTurn` only moved into a helper.
 
-**From the code, and without a test.** Jumps are counted for the session, and not for each track. A rested track has room for one more. If it twice wakes and loses its edge before it has carried a packet, the viewer can no longer decrypt it.
+**A track that twice wakes.** Jumps are counted for the session, and not for each track. A rested track has room for one more. If it twice wakes and loses its edge before it has carried a packet, the viewer can no longer decrypt it. `TestKnownIssues/a-track-twice-wakes-as-its-edge-dies` shows that, in 14 seeds of 20.
 
-**After a rollback** (final-3, found by a model tester of the fix; open, with no test). A track that already rests stays at rest when an edge goes back to 0.7.0. After two takeovers by that edge, 8 of 8 viewers got no video of it, although they counted as covered. Without resting, they lost the whole session. No fix was tried.
+**After a rollback** (final-3, found by a model tester of the fix; open, with no test). A track that already rests stays at rest when an edge goes back to 0.7.0. After two takeovers by that edge, 8 of 8 viewers got no video of it, although they counted as covered. Without resting, they lost the whole session. No fix was tried. The jumps are made by 0.7.0's own program, which cannot run in virtual time.

@@ -24,6 +24,7 @@ The death of an origin whose stream nobody continues within 10 s now counts too.
 
 ## The test
 
-`TestARecorderCountsWhatItMissesAtTheEndOrStartOfAPublication` and `TestATakeoverIsNoLossOfTheRecorders` in `internal/node`. `TestARecorderCountsAStreamThatCameAndWentDuringACut` is there too. What remains has no expected failure.
+`TestARecorderCountsWhatItMissesAtTheEndOrStartOfAPublication` and `TestATakeoverIsNoLossOfTheRecorders` in `internal/node`. `TestARecorderCountsAStreamThatCameAndWentDuringACut` is there too.
+`TestARecorderCountsWhatItMissedInACutIfTheOriginStops` is expected to fail, both for a stream that came and went and for a takeover as the cut heals.
 
 **Review.** A model reviewer who did not write the change read `TestARecorderCountsAStreamThatCameAndWentDuringACut`. It lost only its mark as an expected failure.

@@ -20,7 +20,10 @@ Taking every gap or last segment for a break made slides wait 8 s, and left no k
 
 ## What remains
 
-A join during a sender's pause of 6 s still fails, and so does one just after a pause of the video alone. Waiting for those too is what held slides back. They have no test.
+A join during a sender's pause of 6 s still fails, and so does one just after a pause of the video alone. Waiting for those too is what held slides back.
+
+`TestABrowsersOwnPlayerBeginsAfterAPauseOfTheVideoAlone` in `internal/packager/hls` is expected to fail. It shows a gap among the player's first three segments.
+A join during the pause has no such test, since we do not know what in its playlist the player fails on. Only the real browser shows it.
 
 ## The cost
 

@@ -17,9 +17,17 @@ An address that names the moment of the join was not built. A cache would need a
 
 **What is open.** A cache may answer with a playlist from another moment than the index's. Chromium sends the headers by which it is recognised only over HTTPS and to the local machine. Groups of over 17 s do not fit the window.
 With several layers, the player changes layer at a segment without a keyframe, and fails (spool-3). Offering it one layer was not tried.
-Ending the lag at a break was tried, and undone. One reload then brought four segments, and 10 of 19 players skipped a keyframe and died (spool-10). Two packagers also disagreed on where a break was (spool-11). The longer freeze has no test.
+Ending the lag at a break was tried, and undone. One reload then brought four segments, and 10 of 19 players skipped a keyframe and died (spool-10). Two packagers also disagreed on where a break was (spool-11).
 
-**Test.** `TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne` in `internal/packager/hls`. `TestEveryOfferedLayerCanBeChangedToAtEverySegment` is expected to fail.
+**Test.** `TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne` in `internal/packager/hls`. These are expected to fail. They check the playlist, and run no browser.
+
+| What is open | Test |
+|---|---|
+| A change of layer | `TestEveryOfferedLayerCanBeChangedToAtEverySegment` |
+| A cache | `TestABrowsersOwnPlayerBeginsAtAKeyframeThroughACache` |
+| Plain HTTP | `TestChromiumsOwnPlayerBeginsAtAKeyframeWithoutHTTPS` in `internal/packager` |
+| Groups of over 17 s | `TestABrowsersOwnPlayerBeginsAtAKeyframeOfAVeryLongGroup` |
+| The longer freeze at a break | `TestOneBreakStopsAPlaylistThatStaysBehindOnlyOnce` |
 
 **Review.** A model reviewer who did not write the change read the four tests that this one replaced, none of which f187c207 had. It is stricter for groups of up to 17 s, with 4 s where they allowed 8, and sound in step.
-It had dropped the check that an index does not wait with groups of 20 s. That passes, and is back as `TestAnIndexDoesNotWaitForAKeyframeThatComesTooLate`. A run with such groups confirmed that the player then begins at no keyframe. What is open has no expected failure.
+It had dropped the check that an index does not wait with groups of 20 s. That passes, and is back as `TestAnIndexDoesNotWaitForAKeyframeThatComesTooLate`. A run with such groups confirmed that the player then begins at no keyframe.

@@ -12,4 +12,4 @@ Found by: a model tester of recent fixes to the packager
 
 **What was tried.** Keeping the AAC playlist through a pause, which was the first suspect, did not cure it. There was no time for another try.
 
-**Test.** There is none. It needs the real browser, and a pause at the right moment of its reloads.
+**Test.** There is none. It needs the real browser, and a pause at the right moment of its reloads. We know of nothing wrong in the playlists that a deterministic test could check.

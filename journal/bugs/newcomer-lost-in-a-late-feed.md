@@ -9,4 +9,4 @@ Its other stream ran 1.2 s behind live meanwhile. At that time a starved relay w
 
 It was not traced, and no test shows it. The first thing to check is whether the edge ends a session that has not fully started when its feed stalls or changes its parent.
 
-**Tried.** The schedule `join-in-a-late-feed` has 16 stock clients join while relays hold the feed back three times, for up to 1.3 s. None lost its video in 40 seeds, so it is a test that must pass, and there is no expected failure. Its viewers have one stream each, and the real one had two.
+**Tried.** The schedule `join-in-a-late-feed` has 16 stock clients join while relays hold the feed back three times, for up to 1.3 s. None lost its video in 40 seeds, so it is a test that must pass, and there is no expected failure. Its viewers have one stream each, and the real one had two. With two, 40 seeds passed as well.

@@ -18,7 +18,7 @@ Handshakes that reach a backup but not the edge have a count of their own, which
 Now a handshake counts once its client has ignored the edge's checks, and so does each unreached viewer whom a backup takes. After one such viewer, or five such handshakes, they are aborted. A stock client whose handshake takes over 1.5 s is therefore sent checks at a healthy edge too.
 
 **The limits that remain.** If such a cut strands no seated viewer, the first four newcomers look like slow ones, and get their alert late or never. `only-newcomers-cannot-hear-the-edge` is the expected failure.
-Each newcomer who connects over UDP clears the count, so an edge that many can still reach keeps getting the others too. That is from the code.
+Each newcomer who connects over UDP clears the count, so an edge that many can still reach keeps getting the others too. `TestKnownIssues/newcomers-who-connect-hide-a-cut` shows that in 20 seeds of 20, with 6 to 17 of 48 newcomers left without video or an alert.
 
 **Test.** `migrate-from-an-edge-that-few-reach` in `internal/sim` failed 10 of 10 seeds without the fix, and passes 20 with it. `migrate-no-bad-viewer` shows that a viewer's own outage still moves nobody.
 `migrate-from-an-edge-that-few-hear` has the cut in one direction. In `viewers-own-outages-blame-no-edge`, 19 of an edge's 20 viewers vanish or lose their links for 2 to 5 s: nobody migrates, the edge still gets newcomers, and no warning is left.

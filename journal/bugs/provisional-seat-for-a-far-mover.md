@@ -18,4 +18,4 @@ Those viewers connected, found no seat, and had to begin again, although other e
 **Open.** The slower viewer of that seed then took 5.2 s. Its first live door asked the near edges 0.1 s before the stream was back there, and so went on to another zone, where the seats were reserved.
 That is the cost of distance which [a-lost-zone-is-not-covered.md](a-lost-zone-is-not-covered.md) also has. Having the door ask the near edges again was not tried, for lack of time.
 
-**Test.** `TestAMoverGetsAProvisionalGrantOnlyIfNoOtherEdgeHasRoom`. `TestKnownIssues/a-join-across-600-ms-is-too-slow` is expected to fail on the same limit.
+**Test.** `TestAMoverGetsAProvisionalGrantOnlyIfNoOtherEdgeHasRoom`. `TestKnownIssues/a-join-across-600-ms-is-too-slow` is expected to fail on the same limit. No test has this seed's own order of events.

@@ -22,7 +22,10 @@ The tree can still drop a stream before the subscription has reached the parents
 
 ## What remains
 
-A model tester of the fix still had a count in 12 of 39 starts. The six recordings that it inspected lacked no picture, and at most their first 40 ms of sound. That was not traced, and has no test.
+A model tester of the fix still had a count in 12 of 39 starts. The six recordings that it inspected lacked no picture, and at most their first 40 ms of sound. That was not traced.
+
+`TestARecorderLosesNothingOfAStreamThatStartsJustBeforeTheNinth` in `internal/node` is expected to fail. Its sender makes only keyframes, and its relay is 20 ms away. Of its 100 starts, 44 have a count, and none does without the ninth stream.
+That is the cost above. With a keyframe every 2 s, no start in virtual time had a count, so the tester's may have another cause.
 
 ## The test
 

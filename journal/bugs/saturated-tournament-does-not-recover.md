@@ -58,4 +58,7 @@ A viewer who keeps asking costs an edge about twice what one who watches a thin 
 With the audience and the senders in one process, and other work on the cores, four of four runs of the final code ended that way. In the one that was traced, the lab itself was 26 s behind, and the three edges that were sampled were ready.
 
 **Tests.** `TestAFleetWithManyStreamsRecoversFromSaturatedProcessors` in `treesim`, `TestAShardsCallsNeverWaitForTheTurn` in `cascade`, and `TestTheLoadIsTheSendersShareOfTheScarcestProcessor` in `origin`.
-The threads' priority has no test, and only the scenario shows what is open.
+The threads' priority has no test.
+
+`TestKnownIssues/a-small-stream-reaches-a-fourth-edge` is expected to fail. Twenty viewers come at once to edges whose joins are slow, which shows it in 13 seeds of 20. We have not shown that the scenario's fourth edge has that cause.
+Only the scenario shows a machine that stays saturated, since simulated nodes share no processor with each other or with their audience.

@@ -29,6 +29,7 @@ In virtual time, steps of up to 400 ms alone made no origin call its link full i
 A child now says in its reports when its own socket has overflowed, and its parent then counts no loss. The cost is that a link which is full at the same time is noticed later.
 
 **Open.** Nodes on loopback still called their links full in three [saturated runs](saturated-tournament-does-not-recover.md), all beside other work and without recovery.
-Those were not traced, and no test shows it. The delay of over 250 ms remains the candidate.
+Those were not traced. A delay of over 250 ms is enough in virtual time: if only the edges take steps of up to 700 ms, a relay calls its link full and cuts its seats to between one and four.
+Four seeds each did not show it with steps of up to 400 ms, or with relays that take such steps too. `TestChildrenWithVeryLongStepsAreNotTakenForAFullLink` in `treesim` is expected to fail.
 
 **Test.** `TestBusyNodesDoNotTakeTheirLinksForFull` in `internal/sim/treesim`. [The journal](../tournament.md) has the runs on real processes.

@@ -3,7 +3,7 @@
 State: open
 Found by: a test, ten seeds of the outside campaign on real processes, shortly before 138626ad
 
-Only two of the ten had no finding. There was no time to tell bugs from mistakes of the checker, and none has a test in the project.
+Only two of the ten had no finding. There was no time to tell bugs from mistakes of the checker, and none has a test in the project. They ran in real time, so a seed does not repeat them, and a deterministic test needs a cause first.
 
 | Seeds | Finding |
 |---|---|

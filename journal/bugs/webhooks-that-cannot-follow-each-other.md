@@ -19,7 +19,7 @@ The first form of this fix also held ends back at an origin that had only heard 
 
 **Cost.** An outage that only one origin counted is not reported if the other's takeover was delivered first.
 
-**Tests.** `TestATakeoverNeverFollowsAnEnd`, `TestOriginsThatWereApartReportOneEndOnce`, `TestASessionThatOnlyADeadOriginKnewGetsItsEnd`, and the schedule `webhooks-at-random`. What cannot be fixed has no expected failure.
+**Tests.** `TestATakeoverNeverFollowsAnEnd`, `TestOriginsThatWereApartReportOneEndOnce`, `TestASessionThatOnlyADeadOriginKnewGetsItsEnd`, and the schedule `webhooks-at-random`. `TestKnownIssues/webhooks-interleave-in-a-split` is expected to fail. A start follows a start in 20 of its 20 seeds.
 
 **Review.** A model reviewer who did not write the change found `TestEveryEventIsDeliveredWhateverOriginsMiss` looser. It excuses 54 of 3,365 events, so its old form cannot pass with this fix.
 Of those, 35 repeat the receiver's state, 7 are ends before a takeover, and 12 are ends before another end. The last excuse is too wide. In seeds 190 and 244 of 500, the end of the session that the receiver has on air is dropped, and the end that it gets names another session.

@@ -1,6 +1,7 @@
 package treesim
 
 import (
+	"bytes"
 	"container/heap"
 	"flag"
 	"fmt"
@@ -63,6 +64,8 @@ type world struct {
 
 	digest  uint32 // of every message and its time, with -digests
 	failure error
+
+	warnings *bytes.Buffer // if set, it gets the nodes' warnings
 }
 
 // shape is the size of a fleet. Nodes of each tier are dealt to the zones in turn.
@@ -191,6 +194,9 @@ func pick[T any](w *world, from []T) T { return from[w.random.IntN(len(from))] }
 
 // log returns a logger that tells the story of a replayed seed, and is otherwise silent.
 func (w *world) log(who string) *slog.Logger {
+	if w.warnings != nil {
+		return slog.New(slog.NewTextHandler(w.warnings, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	}
 	if *onlySeed == 0 {
 		return slog.New(slog.DiscardHandler)
 	}

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"net/netip"
+	"time"
+
+	"spillway.example/spillway/internal/control/affinity"
+	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/ops/webhook"
+)
+
+// These schedules bring about what is left of bugs that are partly fixed.
+func init() {
+	addKnownIssue("a-long-burst-ends-a-handshake", longBurstInAHandshake, `left a healthy edge in the handshake`)
+	addKnownIssue("a-track-twice-wakes-as-its-edge-dies", soundTwiceWakesAsItsEdgeDies, `an SSRC went from`)
+	addKnownIssue("newcomers-who-connect-hide-a-cut", edgeIsHeardByHalfOfItsNewcomers, `had neither video nor an alert`)
+	sideEffects["newcomers-who-connect-hide-a-cut"] = lateStart
+	addKnownIssue("a-small-stream-reaches-a-fourth-edge", smallAudienceComesAtOnce, `although three have seats for all`)
+	addKnownIssue("a-nat-bars-a-late-backup", backupIsAwayAsAViewerJoinsThroughANAT, `had no video`)
+	sideEffects["a-nat-bars-a-late-backup"] = longGap
+	addKnownIssue("webhooks-interleave-in-a-split", bothSidesOfASplitSendWebhooks, `cannot follow the event before it`)
+
+	// Only about two seeds in three show these.
+	for _, name := range []string{"a-track-twice-wakes-as-its-edge-dies", "a-small-stream-reaches-a-fourth-edge"} {
+		knownIssues[name] = knownIssue{name, knownIssues[name].reason, 1, 40}
+	}
+}
+
+// backupIsAwayAsAViewerJoinsThroughANAT has a NAT give each peer another port. An edge learns its own only from the viewer's packets.
+func backupIsAwayAsAViewerJoinsThroughANAT(w *world) {
+	w.startMigrating(2, w.withSpares)
+	crowd := w.joinUntil(func(v *watcher) bool { return len(v.sessions) > 0 })
+	viewer, backup, knowsPort := crowd[0].machine.Addr(), w.edges[1], false
+	w.network.Dropped = func(from, to netip.AddrPort) bool {
+		knowsPort = knowsPort || from.Addr() == viewer && to.Addr() == backup.addr && !backup.down
+		return from.Addr() == backup.addr && to.Addr() == viewer && !knowsPort
+	}
+	restart := w.kill(backup)
+	time.Sleep(40 * time.Second) // until the viewer has stopped checking it
+	restart()
+	time.Sleep(20 * time.Second)
+	began := now()
+	w.kill(w.edges[0])
+	time.Sleep(2 * resumeWithin)
+	w.expectGaps(crowd, began, resumeWithin, forever)
+}
+
+// longBurstInAHandshake has browsers lose more datagrams in a row than the edge's checks use up.
+func longBurstInAHandshake(w *world) {
+	startForHandshakes(w)
+	crowd := w.arrive(4, time.Second)
+	for _, v := range crowd {
+		(&burstyWire{up: true, flight: 1, length: 40}).through(v)
+	}
+	time.Sleep(resumeWithin)
+	w.expect(crowd, 0, "left a healthy edge in the handshake", func(v *watcher) bool { return len(v.sessions) > 1 })
+}
+
+// soundTwiceWakesAsItsEdgeDies kills each edge once it has told its backups that a resting sound is awake, and before it has sent any.
+func soundTwiceWakesAsItsEdgeDies(w *world) {
+	w.startMigrating(3, func(l *layout) { l.doors = 1 })
+	v := w.seatOn(w.edges[0], 1)[0]
+	w.expectReadableIndexes()
+	time.Sleep(time.Second)
+	choose := w.chooser(v)
+	choose(`{"mute":[true]}`)
+	time.Sleep(2 * time.Second)
+	w.crashInTurn(v, lease.MaxJumps-1)
+	for range 2 {
+		choose(`{"mute":[false]}`)
+		choose(`{"mute":[true]}`)
+		time.Sleep(60 * time.Millisecond)
+		w.crashInTurn(v, 1)
+	}
+	choose(`{"mute":[false]}`)
+	time.Sleep(2 * time.Second)
+}
+
+// edgeIsHeardByHalfOfItsNewcomers loses an edge's packets to every other viewer. Each of the rest clears its count of failed handshakes.
+func edgeIsHeardByHalfOfItsNewcomers(w *world) {
+	w.startMigrating(3)
+	edge := w.edges[0]
+	w.network.Dropped = func(from, to netip.AddrPort) bool {
+		return from.Addr() == edge.addr && w.watching[to.Addr()] && to.Addr().As4()[3]%2 == 0
+	}
+	w.fail(edge, "is heard by half of the viewers", func() {})
+	for range 16 {
+		w.seatStock(3, w.edges[1:])
+	}
+	time.Sleep(startWithin)
+	// A cut from all newcomers is noticed at the fifth.
+	w.expect(w.viewers, 5/float64(len(w.viewers)), "had neither video nor an alert", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
+}
+
+// smallAudienceComesAtOnce has a few viewers come faster than their home edges admit them.
+func smallAudienceComesAtOnce(w *world) {
+	const seats = 60
+	id := w.startTournament(8, seats, 9, func(l *layout) { l.costs = slower(measured, 1, 25) })[0]
+	w.arriveAt(id, seats/3, 100*time.Millisecond)
+	time.Sleep(6 * time.Second)
+	if names := w.carriers(id); len(names) > affinity.GroupSize {
+		w.failf("the stream reaches %d edges, although three have seats for all", len(names))
+	}
+}
+
+// bothSidesOfASplitSendWebhooks has a stream that has ended get a sender on each side.
+func bothSidesOfASplitSendWebhooks(w *world) {
+	r := w.receiveWebhooks(false)
+	l, _ := w.smallLayout(seats, 2)
+	l.origins = 2
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	w.sender.leave()
+	time.Sleep(5 * time.Second)
+	w.divide([]*server{w.origins[1], w.edges[1]})
+	time.Sleep(5 * time.Second)
+	both := w.origins
+	for _, origin := range both {
+		w.origins = []*server{origin} // the sender's doors
+		w.publish("?origin=" + origin.name)
+		w.origins = both
+		time.Sleep(10 * time.Second)
+	}
+	live := false
+	for _, event := range r.events {
+		w.step("%s of %s", event.Type, event.Data.Origin)
+		if live == (event.Type == webhook.Started) {
+			w.failf("%s of %s cannot follow the event before it", event.Type, event.Data.Origin)
+		}
+		live = event.Data.Live
+	}
+}
