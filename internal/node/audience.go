@@ -33,11 +33,13 @@ func (n *Node) startCounting() error {
 	return n.openSessionLog()
 }
 
-// startCollecting has an origin add up the fleet's counts.
+// startCollecting has an origin add up the fleet's counts. Any other node may have to keep a copy of them.
 func (n *Node) startCollecting() error {
 	if n.plan.has(fleet.Origin) {
 		n.runUntilClosed(n.collector.Run)
 		n.runUntilClosed(func(ctx context.Context) { n.collector.KeepMerging(ctx, n.fed) })
+	} else { // its readiness does not wait for a copy
+		n.runUntilClosed(func(ctx context.Context) { n.collector.KeepMerging(ctx, func() bool { return true }) })
 	}
 	return nil
 }

@@ -157,3 +157,34 @@ func TestAnOriginThatIsReadyHasTheTotals(t *testing.T) {
 		}
 	})
 }
+
+func TestThePeakOutlastsARestartOfTheOnlyOrigin(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(*cluster, *Node){
+		"drained": (*cluster).retire,
+		"killed": func(c *cluster, n *Node) {
+			time.Sleep(3 * time.Second)
+			n.Close()
+			c.nodes = slices.DeleteFunc(c.nodes, func(other *Node) bool { return other == n })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			virtual.Test(t, func(t *testing.T) {
+				c := newCluster(t)
+				origin, edge := c.add("origin", "origin"), c.add("edge", "edge")
+				c.publish(origin, "game", 0)
+				viewers := []*client.Viewer{c.watch(edge, "/whep/cup/game"), c.watch(edge, "/whep/cup/game")}
+				c.eventually("both are counted", func() bool { return c.figuresAt(edge).Peak == len(viewers) })
+				for _, viewer := range viewers {
+					viewer.Close()
+				}
+				stop(c, origin)
+				c.add("origin", "origin")
+				time.Sleep(5 * time.Second)
+				if got := c.figuresAt(edge).Peak; got != len(viewers) {
+					t.Errorf("a peak of %d has become %d", len(viewers), got)
+				}
+			})
+		})
+	}
+}

@@ -66,13 +66,7 @@ func (c *Collector) Own(query audience.Query) audience.Summary {
 
 // origins returns the first few live origins, by name.
 func (c *Collector) origins(count int) []string {
-	var origins []string
-	for _, member := range c.others.Members().Alive {
-		if member.Has(fleet.Origin) {
-			origins = append(origins, member.Name)
-		}
-	}
-	return origins[:min(len(origins), count)]
+	return keepers(c.others.Members().Alive, 0, count)
 }
 
 // Run has an origin collect the counts whenever it is among the first few, until the context ends.

@@ -20,18 +20,35 @@ const (
 	mergePerWeight, longestMergeInterval = 5 * time.Millisecond, time.Minute
 	// catchUpPoll is how often an origin that has just started looks for others to copy from.
 	catchUpPoll = 20 * time.Millisecond
+	// leastKeepers is how many nodes keep the records, also in a fleet with fewer origins.
+	leastKeepers = 2
 )
+
+// keepers returns those of some members that keep the fleet's records: the first few origins, and then other nodes if these are fewer than least.
+func keepers(members []fleet.Member, least, most int) (names []string) {
+	for _, member := range members {
+		if member.Has(fleet.Origin) && len(names) < most {
+			names = append(names, member.Name)
+		}
+	}
+	for _, member := range members {
+		if !member.Has(fleet.Origin) && len(names) < least {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
 
 // CaughtUp reports whether the origin has copied the records of the others that answer, since it started.
 func (c *Collector) CaughtUp() bool { return c.caughtUp.Load() }
 
-// KeepMerging has an origin fetch the others' records whenever it is among the first few, until the context ends.
-// They may have counted a node that this one has missed. Joined reports whether the origin knows who they are.
+// KeepMerging has a node fetch the other keepers' records whenever it is one of them, until the context ends.
+// They may have counted a node that this one has missed. Joined reports whether the node knows who they are.
 func (c *Collector) KeepMerging(ctx context.Context, joined func() bool) {
 	var dueAt map[string]mono.Time
 	for pause := catchUpPoll; ; {
 		knowsAll := joined()
-		if slices.Contains(c.origins(collectingOrigins), c.others.Name) {
+		if slices.Contains(keepers(c.others.Members().Alive, leastKeepers, collectingOrigins), c.others.Name) {
 			dueAt = c.merge(ctx, dueAt)
 		}
 		if knowsAll {
@@ -46,30 +63,30 @@ func (c *Collector) KeepMerging(ctx context.Context, joined func() bool) {
 	}
 }
 
-// merge fetches from the other collectors, and from the origin whose place this one may have taken, if they are due. It returns when each is due next.
+// merge fetches from the other keepers, and from the origin whose place this one may have taken, if they are due. It returns when each is due next.
 func (c *Collector) merge(ctx context.Context, dueAt map[string]mono.Time) map[string]mono.Time {
 	var mu sync.Mutex
 	var fetches sync.WaitGroup
 	next := map[string]mono.Time{}
-	for _, origin := range c.origins(collectingOrigins + 1) {
+	for _, keeper := range keepers(c.others.Members().Alive, leastKeepers, collectingOrigins+1) {
 		fetches.Go(func() {
-			at := dueAt[origin]
-			if now := mono.Now(); origin != c.others.Name && now >= at {
-				at = now.Add(c.fetch(ctx, origin))
+			at := dueAt[keeper]
+			if now := mono.Now(); keeper != c.others.Name && now >= at {
+				at = now.Add(c.fetch(ctx, keeper))
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			next[origin] = at
+			next[keeper] = at
 		})
 	}
 	fetches.Wait()
 	return next
 }
 
-// fetch merges an origin's records, and returns how long to leave it alone.
-func (c *Collector) fetch(ctx context.Context, origin string) (rest time.Duration) {
+// fetch merges a keeper's records, and returns how long to leave it alone.
+func (c *Collector) fetch(ctx context.Context, keeper string) (rest time.Duration) {
 	for after := ""; ; {
-		page, answered := peers.Call(ctx, c.others, []string{origin}, recordsCall, after)[origin]
+		page, answered := peers.Call(ctx, c.others, []string{keeper}, recordsCall, after)[keeper]
 		if !answered {
 			return 0
 		}
@@ -90,20 +107,19 @@ func (c *Collector) take(records []audience.Record) {
 	c.collector.Merge(time.Now(), records)
 }
 
-// HandOver gives the origins that go on collecting all that this node has counted and collected. It fails if there are some, and none has taken it.
+// HandOver gives the keepers that stay all that this node has counted and collected. It fails if there are some, and none has taken it.
 func (c *Collector) HandOver(ctx context.Context) error {
-	var heirs []string
-	for _, member := range c.others.Members().Alive {
-		if member.Has(fleet.Origin) && !member.Drained && member.Name != c.others.Name && len(heirs) < collectingOrigins {
-			heirs = append(heirs, member.Name)
-		}
+	staying := slices.DeleteFunc(slices.Clone(c.others.Members().Alive), func(m fleet.Member) bool { return m.Drained || m.Name == c.others.Name })
+	heirs := keepers(staying, 0, collectingOrigins)
+	if c.active.Load() { // the last origin leaves its records with another node, where the next will look for them
+		heirs = keepers(staying, 1, collectingOrigins)
 	}
 	c.register.Observe(mono.Now())
 	c.take(c.register.Records(mono.Now(), time.Now()))
 	for page := c.collector.Page(""); len(page) > 0 && len(heirs) > 0; page = c.collector.Page(page[len(page)-1].Broadcast) {
 		silent := peers.Silent(heirs, peers.Call(ctx, c.others, heirs, handOverCall, page))
 		if heirs = slices.DeleteFunc(heirs, func(heir string) bool { return slices.Contains(silent, heir) }); len(heirs) == 0 {
-			return errors.New("no other origin has answered")
+			return errors.New("no node that keeps them has answered")
 		}
 	}
 	return nil
