@@ -47,7 +47,7 @@ func (c *Cover) ExpectsBackup() bool {
 	if owned := c.owned(); owned != nil && !c.leases.withheld {
 		l := owned.lineup.Load()
 		for _, i := range l.others() {
-			if l.mayReach(i) {
+			if l.mayReach(i) || l.awaitsRecall(i) {
 				return true
 			}
 		}

@@ -48,6 +48,12 @@ func (r *recalls) begin(now mono.Time) {
 	r.dueAt, r.pause = now.Add(r.pause), min(max(2*r.pause, firstRecallPause), longestRecallPause)
 }
 
+// awaitsRecall reports whether the edge at a place is looking for the viewer, or will be asked to once it is back.
+func (l *lineup) awaitsRecall(i int) bool {
+	place, view := &l.Places[i], l.peers[i].view.Load()
+	return (place.Recalled || !view.usable || view.process != place.Process) && l.mayFollowTo(i)
+}
+
 // mayFollowTo reports false for a client that seems to use only its answer's first candidate. It might answer another edge, and yet not play from it.
 func (l *lineup) mayFollowTo(place int) bool {
 	return l.Follows || !l.Places[place].Ignored || l.checksBackups()
