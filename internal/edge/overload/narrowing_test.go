@@ -73,3 +73,36 @@ func TestMediaPausesToMeasureANarrowedPathThatIsNoLongerFull(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFewWhoAreLeftGetALimitAgainAfterItWasLifted(t *testing.T) {
+	for _, left := range []int{15, 25, 40, leastViewers - 1} {
+		m := newModel(1).seat(crowd)
+		wide := m.capacity
+		m.narrow(0.5, false)
+		m.run(3 * group)
+		m.leave(crowd - left)
+		m.capacity = wide
+		if m.run(30 * time.Second); m.Measured {
+			t.Fatal("the limit was not lifted")
+		}
+		m.narrow(0.5*float64(left)/crowd, false)
+		m.run(4 * group)
+		if dropped, _ := m.run(5 * group); dropped > leastLoss || m.shed > 0 {
+			t.Errorf("%d viewers lose %.2f of their packets, and %d were shed", left, dropped, m.shed)
+		}
+	}
+}
+
+func TestAFewWhoCameAfterALimitedAudienceSetNoLimit(t *testing.T) {
+	m := newModel(1).seat(crowd)
+	m.narrow(0.5, false)
+	m.run(3 * group)
+	m.leave(crowd - 1)
+	m.run(30 * time.Second)
+	m.offer(leastViewers-2, false)
+	m.run(5 * time.Second)
+	m.narrow(0.1, false)
+	if m.run(20 * time.Second); m.Measured || len(m.viewers) != leastViewers-1 {
+		t.Errorf("%d viewers are held to %+v", len(m.viewers), m.Path)
+	}
+}

@@ -57,6 +57,8 @@ type path struct {
 	slowAt int64
 	// By firstAt the oldest viewers were being sent to, and there were enough of them to time a round.
 	firstAt mono.Time
+	// sharedAt is when a limit was last enforced on leastViewers or more.
+	sharedAt mono.Time
 
 	links    links
 	doubt    doubt
@@ -79,7 +81,7 @@ func (p *path) capacity() (c Rate) {
 // observe takes a sample, and judges the rounds on which feedback has come.
 // A shard that is starved of processor time stamps its packets early and reads late, so what it sent then shows nothing.
 func (p *path) observe(now mono.Time, s *Sample, starved bool) {
-	p.vote = countVotes(now, s.Viewers)
+	p.vote = countVotes(now, s.Viewers, p.quorum(s.Viewers))
 	if len(s.Viewers) > 0 {
 		p.firstAt = s.Viewers[min(len(s.Viewers)-1, leastTrains)].Since.Add(joinTime)
 	}
@@ -109,9 +111,21 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.liftLimit()
 		p.queuedAt = p.present // the audience grows warily all the same
 	}
-	if len(s.Viewers) >= leastViewers && p.credible() {
+	if len(s.Viewers) >= p.quorum(s.Viewers) && p.credible() {
 		p.enforceLimit()
 	}
+	if p.enforced() && len(s.Viewers) >= leastViewers {
+		p.sharedAt = now
+	}
+}
+
+// quorum returns how many viewers it takes for a bottleneck that most of them meet to count as the edge's.
+// Enough to time a round will do, if most are left over from an audience that has shown the edge to have one.
+func (p *path) quorum(viewers []Viewer) int {
+	if n := len(viewers); n > 0 && n < leastViewers && viewers[n/2].Since < p.sharedAt {
+		return leastTrains
+	}
+	return leastViewers
 }
 
 // swamped reports whether a crowd has taken the traffic, up to a slot, well beyond all that the path was seen to carry, and most viewers lose much.
@@ -128,7 +142,7 @@ func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 	switch {
 	case p.enforced():
 		return p.requests.makeWay(p.pacer.next(p.capacity(), s.rate().Plus(p.requests.latest), need, behind), need)
-	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= leastViewers && p.stated == Rate{}:
+	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= p.quorum(s.Viewers) && p.stated == Rate{}:
 		return need.Times(drainGain)
 	}
 	return Rate{math.Inf(1), math.Inf(1)}

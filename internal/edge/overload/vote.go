@@ -23,7 +23,8 @@ type vote struct {
 	timed    bool // they report their arrivals, so a limit that they ran into may be kept on what the quickest of them say
 }
 
-func countVotes(now mono.Time, viewers []Viewer) vote {
+// countVotes takes the voters for so many at least.
+func countVotes(now mono.Time, viewers []Viewer, quorum int) vote {
 	var playing, standing, bursts, timed int
 	for i := range viewers {
 		v := &viewers[i]
@@ -39,7 +40,7 @@ func countVotes(now mono.Time, viewers []Viewer) vote {
 			}
 		}
 	}
-	half := max(playing, leastViewers) / 2
+	half := max(playing, quorum) / 2
 	return vote{standing: standing > half, bursts: bursts > half, timed: timed > playing/2}
 }
 
