@@ -35,7 +35,8 @@ type demand struct {
 	connected atomic.Bool
 	migrating atomic.Bool // it was taken over from another edge, and has yet to acknowledge media
 	sending   sharedRate
-	planned   int // the steps down by which its layers were last chosen
+	surcharge atomic.Int64 // bit/s, in its lowest layers
+	planned   int          // the steps down by which its layers were last chosen
 
 	// The control loop writes these.
 	steps     atomic.Int32
@@ -105,6 +106,7 @@ func (d *demand) lowered() int { return int(d.steps.Load()) }
 func (d *demand) state(streams []stream, budget int) {
 	var mean, peak [overload.Bottom + 1]overload.Rate
 	var peakSending, sending, catchUp overload.Rate
+	var trueSize overload.Rate // of the lowest layers
 	payload, lowest, risen := 0, 0, false
 	for i := range streams {
 		s := &streams[i]
@@ -115,6 +117,7 @@ func (d *demand) state(streams []stream, budget int) {
 		var sound overload.Rate
 		if s.sound != nil && !s.muted {
 			sound = s.sound.rate(d.tariff, p.Audio(), s.sound.track.Redundancy())
+			trueSize = trueSize.Plus(s.sound.rate(tariff{}, p.Audio(), s.sound.track.Redundancy()))
 		}
 		peakSending, sending = peakSending.Plus(sound), sending.Plus(sound)
 		for steps := range mean {
@@ -127,6 +130,7 @@ func (d *demand) state(streams []stream, budget int) {
 		layers := p.Layers()
 		top := min(s.wanted, len(layers)-1)
 		payload, lowest = payload+layers[top].Rate(), lowest+layers[0].Rate()
+		trueSize = trueSize.Plus(tariff{}.track(layers[0], 0))
 		for steps := range mean {
 			layer := layers[max(top-steps, 0)]
 			mean[steps] = mean[steps].Plus(d.tariff.track(layer, 0))
@@ -147,6 +151,7 @@ func (d *demand) state(streams []stream, budget int) {
 	share := float64(d.payload) / float64(payload)
 	d.mean.follow(&mean, false, share, sending.Bits)
 	d.peak.follow(&peak, risen, share, peakSending.Bits)
+	d.surcharge.Store(int64(d.price().Bits * (1 - trueSize.Bits/mean[overload.Bottom].Bits)))
 }
 
 // tariff turns media into what the port will charge for it.
@@ -168,6 +173,7 @@ func (c tariff) payload(payload, packets float64) overload.Rate {
 // sample returns the demand as the controller sees it.
 func (d *demand) sample() overload.Viewer {
 	v := overload.Viewer{Since: d.since, Moved: d.moved, Fresh: d.fresh, Stays: d.stays, Playing: d.connected.Load(), Migrating: d.migrating.Load(), Sending: d.sending.load(), Steps: d.lowered()}
+	v.Surcharge = float64(d.surcharge.Load())
 	for steps := range v.Demand {
 		v.Demand[steps] = d.mean.taken[steps].load()
 		v.Rise[steps] = d.peak.taken[steps].load().Plus(v.Demand[steps].Times(-1))

@@ -81,6 +81,8 @@ type Viewer struct {
 	Migrating bool             // it was taken over from another edge, and has yet to acknowledge media
 	Stays     bool             // it may never ask again if it is sent away
 	Demand    [Bottom + 1]Rate // what it would take, by steps down from the layers that it asked for
+	// Surcharge is the part of its lowest layers' bit/s that is charged for small packets, and never sent.
+	Surcharge float64
 	// Rise comes on top of Demand when the sender's bitrate has just risen. That may be a passing burst,
 	// so it costs layers, which come back, and never a seat.
 	Rise    [Bottom + 1]Rate

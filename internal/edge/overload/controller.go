@@ -285,7 +285,7 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 	// If it makes few ticks but sends more in each, its bits show that share.
 	served := max(1.5*float64(s.Ticks)*c.tick.Seconds()/span, playing*s.rate().Bits/due)
 	c.costs.measure(s, min(playing, served), behind)
-	c.path.earlier = lowestOfEarlier(now, s.Viewers, c.received)
+	c.path.earlier, c.path.earlierSurcharge = lowestOfEarlier(now, s.Viewers, c.received)
 	c.path.observe(now, s, c.costs.pressed)
 	if playing > 0 {
 		share := weight(span) / 4

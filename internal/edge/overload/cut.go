@@ -8,7 +8,7 @@ import (
 
 // overflowed takes the rate at which a full queue is served, and whether the edge was sending at the pace of a limit.
 func (p *path) overflowed(rate Rate, atPace bool) {
-	c := p.capacity()
+	c, least := p.capacity(), p.leastForLowest(rate)
 	p.shaper.overflowed(p.present, rate, c.minus(Rate{Packets: p.requests.held.Packets})) // requests explain a shortfall too
 	if atPace && p.present-p.cutAt > 2*slotsIn(group) {
 		rate = rate.Times(max(1/near/rate.share(c), 1)) // other traffic may have caused it, and be gone by now
@@ -16,16 +16,19 @@ func (p *path) overflowed(rate Rate, atPace bool) {
 	if p.limited() {
 		rate = rate.Plus(c.Times(p.requests.burst().share(c)))
 	}
-	p.cut(rate)
+	p.cutSparing(rate, least)
 }
 
 // cut takes the rate at which a queue was served for all that the path has.
-func (p *path) cut(served Rate) {
+func (p *path) cut(served Rate) { p.cutSparing(served, Rate{}) }
+
+// cutSparing is a cut that leaves some rate at least.
+func (p *path) cutSparing(served, least Rate) {
 	if served.Bits == 0 || !p.mayOverrule() {
 		return
 	}
-	to := p.limitFor(served)
-	p.shaper.rate.Packets = max(p.shaper.rate.Packets, to.Packets)
+	to := p.limitFor(served).atLeast(least)
+	p.shaper.rate = p.shaper.rate.atLeast(Rate{least.Bits, to.Packets})
 	if to = p.shaper.bound(p.present, to); p.present-p.waryFrom >= slotsIn(group) {
 		p.waryFrom = p.present
 	}
@@ -57,12 +60,24 @@ func (p *path) limitFor(served Rate) Rate {
 	return to
 }
 
-// lowestOfEarlier returns what the earlier viewers take on their lowest layers, if each sends so many packets a second.
-func lowestOfEarlier(now mono.Time, viewers []Viewer, heard float64) (sum Rate) {
+// leastForLowest returns the limit that lowest layers of small packets are left by a path that has served a rate.
+// They are charged far more bits than they have, so a rate that was measured with larger packets is compared with their true size.
+// If it is the packets that are short, the next cut shows that, as it is measured with those layers.
+func (p *path) leastForLowest(served Rate) Rate {
+	const spare = 1.15 // so that repairs and checks cost no seat
+	size, servedSize := p.earlier.Bits-p.earlierSurcharge, served.Bits*p.surcharges.sentShare()
+	if p.earlier.Bits <= near*size {
+		return Rate{}
+	}
+	return p.earlier.Times(min(servedSize/size, spare)).atMost(p.capacity())
+}
+
+// lowestOfEarlier returns what the earlier viewers take on their lowest layers, if each sends so many packets a second, and the surcharge in that.
+func lowestOfEarlier(now mono.Time, viewers []Viewer, heard float64) (sum Rate, surcharge float64) {
 	for i := range viewers {
 		if v := &viewers[i]; now.Sub(v.Since) >= earlierAfter {
-			sum = sum.Plus(v.Demand[Bottom]).Plus(Rate{Packets: heard})
+			sum, surcharge = sum.Plus(v.Demand[Bottom]).Plus(Rate{Packets: heard}), surcharge+v.Surcharge
 		}
 	}
-	return sum
+	return sum, surcharge
 }

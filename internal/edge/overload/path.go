@@ -44,6 +44,8 @@ type path struct {
 	state   pathState
 	stated  Rate // zero unless the operator has stated the path, and no front door shares it
 	earlier Rate // what the earlier viewers take on their lowest layers
+	// earlierSurcharge is the part of those bits that is only charged.
+	earlierSurcharge float64
 
 	// The latest slots that had enough feedback, found the path full, met a wait that the traffic does not explain,
 	// lost packets behind a queue, and saw a cut.

@@ -21,8 +21,11 @@ func (s *surcharges) credit(slot int64, charged, surcharge float64) float64 {
 		s.charged, s.sent, s.until = 0, 0, slot+slotsIn(group)
 	}
 	s.charged, s.sent = s.charged+charged, s.sent+charged-surcharge
-	if share := slices.Max(s.sentShares[:]); share > 0 {
+	if share := s.sentShare(); share > 0 {
 		return min(charged, (charged-surcharge)/share)
 	}
 	return charged
 }
+
+// sentShare returns how much of the bits that count was really sent, at least. It is zero until a group has been measured.
+func (s *surcharges) sentShare() float64 { return slices.Max(s.sentShares[:]) }
