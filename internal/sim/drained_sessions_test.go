@@ -16,6 +16,7 @@ func init() {
 	schedules["lines-of-a-drain"] = schedule{linesOfADrain, 10}
 	schedules["a-drain-while-the-backup-is-cut-off"] = schedule{drainWhileTheBackupIsCutOff, 0}
 	knownIssues["a-drain-does-not-outwait-a-cut"] = knownIssue{"a-drain-while-the-backup-is-cut-off", `no video after the heal`, 1, 3}
+	sideEffects["a-drain-while-the-backup-is-cut-off"] = longGap
 }
 
 // joinInARollingRestart seats stock clients while their only backup is away, and drains their edge as that one starts again.

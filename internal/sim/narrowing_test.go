@@ -2,8 +2,11 @@ package sim
 
 import (
 	"context"
+	"strings"
+	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
@@ -12,7 +15,12 @@ func init() {
 	schedules["narrows-shallow"] = schedule{narrowsForGood(40*time.Millisecond, 300*time.Millisecond), 0}
 	knownIssues["a-narrowing-costs-two-keyframes"] = knownIssue{"narrows-shallow", longGap, 1, 10}
 	schedules["narrows-short-queue"] = schedule{narrowsBehindAShortQueue, 0}
-	knownIssues["a-short-queue-sheds-viewers-who-fit"] = knownIssue{"narrows-short-queue", `were sent away although they fit`, 1, 30}
+	knownIssues["a-short-queue-sheds-viewers-who-fit"] = knownIssue{"narrows-short-queue", `were sent away although they fit`, 1, 1000}
+	schedules["narrows-with-sound"] = schedule{narrowsWithSound(55, 90), 0}
+	knownIssues["raised-layers-overfill-a-narrowed-path"] = knownIssue{"narrows-with-sound", `a gap over 1s`, 1, 300}
+	sideEffects["narrows-with-sound"] = `asked again`
+	schedules["narrows-under-a-few"] = schedule{narrowsWithSound(30, 48), 0}
+	knownIssues["a-few-viewers-overfill-their-path"] = knownIssue{"narrows-under-a-few", `a gap over 1s|` + longGap, 1, 30}
 }
 
 // narrowsForGood narrows an edge's path until only the lowest layers fit, behind a queue whose depth lies in a range.
@@ -49,5 +57,36 @@ func narrowsBehindAShortQueue(w *world) {
 			w.failf("over a tenth of the viewers were sent away although they fit")
 			return
 		}
+	}
+}
+
+// narrowsWithSound narrows a path to less than its viewers' lowest layers are charged, and far more than they take.
+func narrowsWithSound(fewest, most float64) func(*world) {
+	return func(w *world) {
+		const settleWithin = 8 * time.Second
+		l := twoEdges(stream{frameRate: 30, bitrates: [...]int{60_000, 200_000, 450_000}}, 100*time.Millisecond, simnet.Path{})
+		l.edges, l.sound = 1, true
+		w.start(l)
+		crowd, began := w.seatCalmly(between(w, fewest, most)), now()
+		w.layout.path = simnet.Path{Bitrate: float64(len(crowd)) * between(w, 210e3, 260e3), Queue: between(w, 60*time.Millisecond, 150*time.Millisecond)}
+		w.edges[0].machine.SetPath(w.layout.path)
+		time.Sleep(20 * time.Second)
+		w.expectNoOffers(crowd, began)
+		w.keepPicture(crowd, since(began+settleWithin), freeze)
+	}
+}
+
+func TestANarrowingSeldomShedsViewersWhoseSmallPacketsFit(t *testing.T) {
+	testkit.Slow(t)
+	t.Parallel()
+	const seeds, tolerated = 12, 2
+	var shed []int
+	for seed, output := range runSeeds(t, "narrows-with-sound", seeds) {
+		if strings.Contains(output, "asked again") {
+			shed = append(shed, seed+1)
+		}
+	}
+	if len(shed) > tolerated {
+		t.Errorf("the seeds %v of %d sent viewers away", shed, seeds)
 	}
 }
