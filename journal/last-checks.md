@@ -20,7 +20,7 @@ Copies with one line changed for each of those pass. Nobody but their author has
 ## A record with fresh seeds
 
 Ten campaigns ran side by side on three cores each, with 2,749 viewers and 9.6 million frames. None had a damaged, repeated or reordered frame, a keyframe request too soon, a lost message or a missed revocation.
-Seeds 27010 to 27012 and 27015 to 27018 had no finding, but for one session with two lines in the log. The other three failed, and were not traced.
+Seeds 27010 to 27012 and 27015 to 27018 had no finding, but for one session with two lines in the log. The other three failed.
 
 | Seed and fleet | Findings |
 |---|---|
@@ -28,7 +28,20 @@ Seeds 27010 to 27012 and 27015 to 27018 had no finding, but for one session with
 | 27014, an origin and two edges | 13 stock viewers' gaps of about 8 s, while one edge was without power and the other cut from the origin |
 | 27019, the same | One edge was deaf while the other was stopped. There were 42 cases of a stock viewer and 8 of a Go viewer losing its video for good, 33 long gaps, and 253 refusals as `draining`. The peak fell twice at a restart of the only origin. One session had two lines in the log, and some frames came late after an outage |
 
-All three also reported stock sessions without a backup in a whole fleet. The checker reads only `viewers_covered`, so it misses those that are covered in the interim. We did not check that this explains every case.
+We ran those three again at 7c3d1276, and traced them.
+
+| Finding | Cause |
+|---|---|
+| 27013, the lost session | [A drain did not wait for a restarted backup](bugs/drain-does-not-await-a-first-recall.md). Fixed |
+| 27013, `closed` | [A drain hid the viewer's silence](bugs/vanished-viewer-logged-as-closed.md). Fixed |
+| 27014, the gaps | The only backup was cut from the only origin, which is its feed and its arbiter. It took the sessions over 0.8 s after the heal. That is [a stated limit](../docs/backups.md#limits) |
+| 27019, the stock viewers | [A drain does not outwait a cut](bugs/drain-does-not-outwait-a-cut.md). Open |
+| 27019, the Go viewers, gaps and refusals | No edge could take a viewer for 7 s, so `draining` was true. The Go viewers who seemed lost for good had left before the heal |
+| 27019, the peak | [Only the origin had it](bugs/only-origin-loses-the-peak.md). Fixed |
+| Two lines for a session | In the one case that recurred, the session was revoked just as its edge was cut off. The manual allows two lines then |
+| Stock sessions without a backup, in all three | The checker reads only `viewers_covered`. Those that it missed were covered in the interim |
+
+The frames that came late after an outage were not traced.
 
 ## The headline
 

@@ -2,15 +2,32 @@
 
 Ids: final-1 of f77a69b1
 
-State: open
+State: partly fixed
 
 Found by: a model tester of recent fixes
 
-**How it shows.** An edge's 72 viewers took 37 Mbit/s, and their lowest layers 10.5. Its path fell to 16 Mbit/s, with a queue of 100 ms. It ended 19 to 36 sessions in each of five runs, and stock players stayed dark. bee984ae has it too.
+**How it showed.** An edge's 72 viewers took 37 Mbit/s, and their lowest layers 10.5. Its path fell to 16 Mbit/s, with a queue of 100 ms. It ended 19 to 36 sessions in each of five runs, and stock players stayed dark.
 
-**Cause.** By reading only: under heavy loss, the first cut understates the path, and `Controller.shed` acts on it at once. [The fix for a deep queue](narrowing-before-a-keyframe-sheds.md) does not cover that, and no other was tried.
+**Cause.** We logged each sample of the controller on real processes. A packet is charged 600 bytes at least, so the lowest layers and their audio were reckoned at 26 Mbit/s.
+The cut was measured with the higher layers' larger packets, and came to 20 to 22. The edge's own pace then made it late, and it shed within a second or two.
 
-**Test.** `TestKnownIssues/a-short-queue-sheds-viewers-who-fit`, whose schedule shows it in 2 seeds of 6. We have not shown that its cause is the same.
+**Fix.** Each viewer's demand says how much of its lowest layers is surcharge. If that is over a fifth, an overflow compares their true size with the true bits that were served.
+It leaves them that share of their charge, up to 1.15 times it (`leastForLowest` in `edge/overload/cut.go`).
 
-**What can follow** (final-4). If under 50 viewers are left, the edge can raise their layers again and overfill the path, with freezes of up to 17 s. By reading, `path.observe` lifts the understated limit, and enforces none below `leastViewers`.
-It showed in 3 of 24 runs after d47b6fc4, and in none of 25 at bee984ae, so that commit may have made it likelier. It was not undone: without it, `narrows-deep` fails 18 seeds of 100 in place of 3. There was no time for a fix, and this part has no test.
+**Tries that failed.** With that floor only for cuts among larger packets, a later cut shed 10 viewers in one run of four. With it for all cuts, 5 runs of 12 still shed 2 to 11, because the path was taken for shaped and held below the floor.
+
+| Case, with 72 viewers | Sent away before | After |
+|---|---|---|
+| Real processes, stock Pion with audio, 16 Mbit/s | 19 to 24 in each of 4 runs | None in 8 runs |
+| The same at 6 Mbit/s, where not all fit | 42 to 63 in 4 runs | 37 to 59 in 4 runs |
+| Simulated with audio at 16 Mbit/s, mean of 12 seeds | 25 | 0 |
+| The same at 4,680 packets a second, where not all fit | 35 | 41 |
+| Simulated without audio at 2,304 packets a second | 44 | 47 |
+| The same at 4 Mbit/s | 48 | 45 |
+| `narrows-short-queue` | Over a tenth, in 29 seeds of 40 | In 1 of 40 |
+
+**Cost.** A path that is short of packets needs a second cut, and more viewers are sent away there. The oldest viewers' longest gaps stayed at 8 to 9 s on average in the three simulated cases that do not fit.
+
+**What remains.** A rare seed still sheds, and was not traced. Where not all fit, too many go. Layers that rise again can overfill the path, since the limit was measured with small packets: 6 seeds of 60 and 2 runs of 8 had a later freeze of over 1 s.
+
+**Tests.** `TestANarrowingSeldomShedsViewersWhoseSmallPacketsFit` in `sim`. `TestKnownIssues/a-short-queue-sheds-viewers-who-fit` and `raised-layers-overfill-a-narrowed-path` are expected to fail.

@@ -9,7 +9,7 @@ Only two of the ten had no finding. There was no time to tell bugs from mistakes
 |---|---|
 | 9103, 9109 | The latest timed message is missing. In 9109 [the only origin had restarted](only-copy-of-a-message-dies.md) |
 | 9103, 9105, 9107 | Webhooks come in an impossible order. That did not recur in 9103 and 9107 at 872eb005 |
-| 9109 | The audience's peak falls. The only origin had restarted, which the manual allows |
+| 9109 | The audience's peak falls. [The only origin had restarted](only-origin-loses-the-peak.md) |
 | 9102, 9104 | Stock viewers are dark for good: apparently N33, and with no usable edge |
 | 9107, 9108 | Frames are lost, and video is late |
 | Not recorded | The session log has two lines for a session. One cause is trace-8 of 872eb005 |
@@ -31,4 +31,4 @@ That tester and two others left these leads, none of which was traced:
 
 Testers of the later fixes left two more. Only 14 of 38 sessions were covered 6 to 8 s after a cut of half a second. One newcomer waited 4.3 s during two faults.
 
-[Ten campaigns on the final code](../last-checks.md#a-record-with-fresh-seeds) have further findings that were not traced.
+[Ten campaigns on the final code](../last-checks.md#a-record-with-fresh-seeds) have further findings, most of which were traced.

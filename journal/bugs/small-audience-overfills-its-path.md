@@ -1,0 +1,14 @@
+# An audience of under 50 overfills a path that is not stated
+
+State: open
+
+Found by: a control run for [the few that a narrowing has left](few-who-are-left-overfill-the-path.md)
+
+**How it shows.** An edge had 45 stock viewers, and its path fell to 10 Mbit/s with a queue of 100 ms. Their lowest layers would have fitted. In both runs the path stayed full for the remaining 40 s, with freezes of up to 21 s.
+
+**Cause.** The edge enforces no limit below `leastViewers`, since so few may share a link of their own. That leaves each viewer's own estimate.
+We did not trace why that fails to keep them on their lowest layers.
+
+**Not tried.** A lower `leastViewers` would let one office's bad link limit a whole edge. It needs a limit that lowers layers and refuses nobody.
+
+**Test.** `TestKnownIssues/a-few-viewers-overfill-their-path` in `sim`, whose schedule shows freezes in 10 seeds of 12.
