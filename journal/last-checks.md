@@ -38,10 +38,13 @@ We ran those three again at 7c3d1276, and traced them.
 | 27019, the stock viewers | [A drain does not outwait a cut](bugs/drain-does-not-outwait-a-cut.md). Open |
 | 27019, the Go viewers, gaps and refusals | No edge could take a viewer for 7 s, so `draining` was true. The Go viewers who seemed lost for good had left before the heal |
 | 27019, the peak | [Only the origin had it](bugs/only-origin-loses-the-peak.md). Fixed |
-| Two lines for a session | In the one case that recurred, the session was revoked just as its edge was cut off. The manual allows two lines then |
+| Two lines for a session | In the two cases that recurred, the session ended just as its edge was cut off. The manual allows two lines then |
 | Stock sessions without a backup, in all three | The checker reads only `viewers_covered`. Those that it missed were covered in the interim |
 
-The frames that came late after an outage were not traced.
+The frames that came late after an outage were not traced. Nor was one refusal as `measuring`, in each new run of 27019, while an edge and the origin were cut one way.
+
+At c6a0413a, with the checker also counting sessions that are covered in the interim, 27013 had no finding, and 27019 kept its peak.
+Twenty rolling restarts of three nodes, with about 2,250 viewers, lost no session and logged no false end. Before the fixes they had one of each. One viewer was told `full` for want of processor time, on a busy machine.
 
 ## The headline
 

@@ -24,7 +24,7 @@ It leaves them that share of their charge, up to 1.15 times it (`leastForLowest`
 | The same at 4,680 packets a second, where not all fit | 35 | 41 |
 | Simulated without audio at 2,304 packets a second | 44 | 47 |
 | The same at 4 Mbit/s | 48 | 45 |
-| `narrows-short-queue` | Over a tenth, in 29 seeds of 40 | In 1 of 40 |
+| `narrows-short-queue` | Over a tenth, in 29 seeds of 40 | In 2 of 160 |
 
 **Cost.** A path that is short of packets needs a second cut, and more viewers are sent away there. The oldest viewers' longest gaps stayed at 8 to 9 s on average in the three simulated cases that do not fit.
 
