@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -26,7 +25,6 @@ const (
 // finishHandshake lets the client connect if it may, and reports whether it has. It gives the session up if that cannot happen in time.
 func (v *viewer) finishHandshake(now mono.Time, conn *transport.Conn, right backup.Right) bool {
 	m := &v.migration
-	m.ownedAt = cmp.Or(m.ownedAt, now)
 	held := now.Sub(m.ownedAt)
 	mayBeCutOff := right != backup.Send || !v.edge.fedWithin(now, keyingWait)
 	switch keying := m.cover.Keying(); {

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -41,7 +42,7 @@ type migration struct {
 	unmeasured     float64         // or as that edge had taken it to be
 	inherited      bool            // it has come from another edge
 	connectedAt    mono.Time       // its first tick
-	ownedAt        mono.Time       // when the edge last had the right to send
+	ownedAt        mono.Time       // when the edge last had the right to send, or else its first tick
 	reachedAt      mono.Time       // when the viewer last owed no acknowledgement
 	unreached      bool            // that has been counted against the edge's reach
 	checkedAt      mono.Time       // the latest look at what need not be done in every tick
@@ -155,6 +156,7 @@ func (v *viewer) keepSession(now mono.Time, conn *transport.Conn) bool {
 		return true
 	}
 	cover := &v.migration.cover
+	v.migration.ownedAt = cmp.Or(v.migration.ownedAt, now)
 	if v.migration.continuing {
 		v.continueStreams(now)
 	}

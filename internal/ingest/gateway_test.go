@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -59,9 +60,12 @@ func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
 		signal.Refuse(signal.Forbidden, "no").Write(answer)
 	case r.Method == http.MethodPost:
 		w.offers[r.URL.Path+" "+r.URL.Query().Get("label")] = r.URL.Query()
-		if strings.HasSuffix(r.URL.Path, "/burst") {
+		switch path.Base(r.URL.Path) {
+		case "burst":
 			signal.Refuse(signal.TooLarge, "too fast").Write(answer)
-		} else {
+		case "proxied":
+			http.NotFound(answer, r)
+		default:
 			signal.Refuse(signal.Unavailable, "no origin").Write(answer)
 		}
 	default:
@@ -258,9 +262,17 @@ func TestAnEncoderKeepsItsPlaceWhileItsPacketsAreInTheBuffer(t *testing.T) {
 }
 
 func TestASessionThatBrokeALimitIsOpenedAgainWhileTheOtherLives(t *testing.T) {
+	requireStandbyToAskOn(t, "burst")
+}
+
+func TestASessionThatAProxyRefusedIsOpenedAgainWhileTheOtherLives(t *testing.T) {
+	requireStandbyToAskOn(t, "proxied")
+}
+
+func requireStandbyToAskOn(t *testing.T, stream string) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, Config{Doors: []string{"http://door"}})
-		out := &output{address: testkit.Must(parseAddress("cup/burst?token=good", w.defaults)), doors: w.doors, audio: true, log: w.log, open: new(atomic.Int64)}
+		out := &output{address: testkit.Must(parseAddress("cup/"+stream+"?token=good", w.defaults)), doors: w.doors, audio: true, log: w.log, open: new(atomic.Int64)}
 		out.set(first, new(publish.Publisher))
 		go out.publish(t.Context(), second, func() {})
 		time.Sleep(10 * time.Second)

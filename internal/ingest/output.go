@@ -108,7 +108,6 @@ func (o *output) awaitSecondOrigin(ctx context.Context) bool {
 }
 
 // publish keeps one session open until the context ends, or the fleet refuses it for good.
-// A session that has broken a limit is opened again while the other lives, which shows that the feed is within the limits by now.
 func (o *output) publish(ctx context.Context, r role, connected func()) {
 	for {
 		anyLeft, err := o.runPublisher(ctx, r, connected)
@@ -118,17 +117,24 @@ func (o *output) publish(ctx context.Context, r role, connected func()) {
 		case !anyLeft:
 			o.fail(err)
 			return
-		case err == nil || refusalOf(err).Reason != signal.TooLarge:
+		case !disprovedByTwin(err):
 			o.log.Error("a session cannot be opened again, so the stream now depends on one origin", "session", r.String(), "error", err)
 			return
 		}
-		o.log.Warn("a session has broken a limit, and will be opened again", "session", r.String(), "error", err)
+		o.log.Warn("a session has been refused, and will be opened again", "session", r.String(), "error", err)
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(originPoll):
 		}
 	}
+}
+
+// disprovedByTwin reports whether a refusal cannot be for good while the other session lives. That shows that the feed
+// is within the limits by now, and that a refusal without a reason was a proxy's.
+func disprovedByTwin(err error) bool {
+	refused, ok := errors.AsType[*dial.RefusedError](err)
+	return ok && refused.Reason == "" || err != nil && refusalOf(err).Reason == signal.TooLarge
 }
 
 // runPublisher returns once a role's publisher has stopped, and reports whether the other role has one.

@@ -61,7 +61,7 @@ func (c *Cover) Init(s *Service) {
 // Inherit ties the Cover of a migrated session to its remaining backups.
 func (c *Cover) Inherit(m Migration) {
 	l := m.session.lineup.Load()
-	c.leases, c.interim, c.jumps = &leases{service: m.service}, l.interim(), uint8(l.Failures)
+	c.leases, c.interim, c.jumps = &leases{service: m.service, inherited: true}, l.interim(), uint8(l.Failures)
 	c.leases.session.Store(m.session)
 }
 

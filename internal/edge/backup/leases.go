@@ -31,6 +31,7 @@ type leases struct {
 	succession Packed[Succession]      // the budget's latest
 	withheld   bool                    // it is to be in no pact, although its backups stand by
 	postponed  bool                    // see Cover.Postpone
+	inherited  bool                    // it has come from another edge
 	covered    bool                    // a backup could take over
 
 	askedAt  mono.Time
@@ -147,7 +148,7 @@ func (l *leases) enrol(now mono.Time, owned *session, sealed uint64) time.Durati
 		p := lineup.peers[i]
 		switch t := p.view.Load().pact; {
 		case l.leaves(now, r):
-		case t != nil && t.id.Backup == lineup.Places[i].Process:
+		case t != nil && t.id.Backup == lineup.Places[i].Process && (l.bonds[r] != nil || l.mayEnter(now, t)):
 			pacts[r], places[r] = t, i
 		case l.bonds[r] == nil:
 			if waits = true; !p.wanted.Swap(true) {
@@ -171,6 +172,12 @@ func (l *leases) enrol(now mono.Time, owned *session, sealed uint64) time.Durati
 		return upkeepInterval
 	}
 	return restInterval
+}
+
+// mayEnter reports false for a migrated session and a pact whose term has run out. The backup may have won that pact already,
+// and would not know of the session. A new session can enter, since its handshake is then held back and aborted.
+func (l *leases) mayEnter(now mono.Time, t *pact) bool {
+	return !l.inherited || now < mono.Time(t.until.Load())
 }
 
 func (l *leases) unbind(r lease.Rank) {

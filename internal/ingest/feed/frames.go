@@ -2,6 +2,7 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
 	"time"
 
@@ -57,43 +58,52 @@ func marksEntryPoint(codec Codec, unit []byte) bool {
 	return false
 }
 
-// PictureSize returns the size that an entry point's headers state, or zeros.
-func PictureSize(codec Codec, picture []byte) (width, height int) {
+// Shape is a picture's size, and what its headers say of its aspect ratio. Shapes are only compared.
+type Shape struct {
+	width, height       int
+	aspect              uint8  // the codec's code for it
+	sarWidth, sarHeight uint16 // of a pixel, if there is no code for that
+}
+
+// ShapeOf returns what an entry point's headers state, or the zero Shape.
+func ShapeOf(codec Codec, picture []byte) Shape {
 	switch codec {
 	case AV1:
 		var units av1.Bitstream
 		_ = units.Unmarshal(picture) // a picture that cannot be read has no units
 		for _, unit := range units {
 			if header := new(av1.SequenceHeader); header.Unmarshal(unit) == nil {
-				return header.Width(), header.Height()
+				return Shape{width: header.Width(), height: header.Height()}
 			}
 		}
 	case VP9:
 		if header := new(vp9.Header); header.Unmarshal(picture) == nil {
-			return header.Width(), header.Height()
+			return Shape{width: header.Width(), height: header.Height()}
 		}
 	default:
 		for unit := range Units(picture) {
-			if width, height = unitSize(codec, unit); width != 0 {
-				break
+			if shape := shapeOfUnit(codec, unit); shape.width != 0 {
+				return shape
 			}
 		}
 	}
-	return width, height
+	return Shape{}
 }
 
-func unitSize(codec Codec, unit []byte) (width, height int) {
+func shapeOfUnit(codec Codec, unit []byte) Shape {
 	var avc h264.SPS
 	var hevc h265.SPS
 	switch {
 	case codec == H264 && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS && avc.Unmarshal(unit) == nil:
-		return avc.Width(), avc.Height()
+		vui := cmp.Or(avc.VUI, new(h264.SPS_VUI))
+		return Shape{avc.Width(), avc.Height(), vui.AspectRatioIdc, vui.SarWidth, vui.SarHeight}
 	case codec == HEVC && h265.NALUType(unit[0]>>1) == h265.NALUType_SPS_NUT && hevc.Unmarshal(unit) == nil:
-		return hevc.Width(), hevc.Height()
-	case codec == MPEG2Video && unit[0] == mpeg2SequenceHeader && len(unit) > 3:
-		return int(unit[1])<<4 | int(unit[2]>>4), int(unit[2]&0xf)<<8 | int(unit[3])
+		vui := cmp.Or(hevc.VUI, new(h265.SPS_VUI))
+		return Shape{hevc.Width(), hevc.Height(), vui.AspectRatioIdc, vui.SarWidth, vui.SarHeight}
+	case codec == MPEG2Video && unit[0] == mpeg2SequenceHeader && len(unit) > 4:
+		return Shape{width: int(unit[1])<<4 | int(unit[2]>>4), height: int(unit[2]&0xf)<<8 | int(unit[3]), aspect: unit[4] >> 4}
 	}
-	return 0, 0
+	return Shape{}
 }
 
 // OpusDuration returns how much audio an Opus packet holds.

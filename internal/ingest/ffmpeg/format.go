@@ -15,11 +15,11 @@ const (
 	slidesInterval = 240 * time.Millisecond
 )
 
-// sourceFormat follows what ffmpeg learns once, from its first pictures: their size, and the frame rate by which x264 shares out its bits.
+// sourceFormat follows what ffmpeg learns once, from its first pictures: their shape, and the frame rate by which x264 shares out its bits.
 // Its zero value is for a child that has had no picture.
 type sourceFormat struct {
-	width, height int
-	first, group  span // the child's first pictures, and those since the last entry point
+	shape        feed.Shape
+	first, group span // the child's first pictures, and those since the last entry point
 	// These are seconds between pictures, or zero until a group has ended: in the source's latest group, and when the child began.
 	latest, atStart float64
 	slides          bool
@@ -59,9 +59,9 @@ func (f *sourceFormat) changesAt(codec feed.Codec, picture feed.Packet) bool {
 	if !feed.IsEntryPoint(codec, picture.Data) {
 		return false
 	}
-	if width, height := feed.PictureSize(codec, picture.Data); f.width == 0 {
-		f.width, f.height = width, height
-	} else if width != 0 && (width != f.width || height != f.height) {
+	if shape := feed.ShapeOf(codec, picture.Data); f.shape == (feed.Shape{}) {
+		f.shape = shape
+	} else if shape != (feed.Shape{}) && shape != f.shape {
 		return true
 	}
 	if f.group.until-f.group.from < time.Second {

@@ -140,7 +140,7 @@ export class Fallback {
   #look(now) {
     if (now < this.#nextLookAt && !(this.#mirrors.first && this.#lineup.due(now))) return;
     this.#nextLookAt = now + LOOK_AGAIN_MS;
-    this.#lineup.look(now).then(() => (this.#looked = true), (/** @type {Refusal} */ refusal) => {
+    this.#lineup.look(now, this.#viewer.session?.ticket).then(() => (this.#looked = true), (/** @type {Refusal} */ refusal) => {
       this.#looked ||= !refusal.denied;
       this.#nextLookAt = refusal.denied ? 0 : now + STALL_MS;
     }).then(() => this.#mirrors.update(this.#lineup.hlsServers));
