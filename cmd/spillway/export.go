@@ -47,9 +47,13 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	case clip.Empty():
 		return fmt.Errorf("nothing was recorded between --from and --to; the recording ends at %s", whole.End().Format(time.RFC3339))
 	case clip.Has(hls.Opus) && !clip.Has(audio):
-		return errors.New("the recording has no AAC, because its packager had no ffmpeg: leave out --audio")
+		return errors.New("the recording has no AAC, because its packager had no ffmpeg that made any: leave out --audio")
 	}
 	clip = whole.Between(whole.KeyframeBefore(c.From), c.To)
+	// Each sender's last moments have no AAC.
+	if lacks := clip.MissingAAC(); audio == hls.AAC && lacks >= time.Second {
+		fmt.Fprintf(os.Stderr, "The AAC lacks %v of the audio, which silence replaces. Leave out --audio for all of it\n", lacks.Round(time.Second))
+	}
 	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/ingest/ffmpeg"
@@ -17,9 +18,14 @@ const (
 	maxEncoders = 64
 	// encoderQueue is how many packets may wait while an ffmpeg is started or ended. They last about 20 s.
 	encoderQueue = 1024
+	// maxUnanswered is how much audio an encoder may take in without any output. The rest counts as lost.
+	maxUnanswered = 10 * time.Second
 )
 
-var errEncoderStuck = errors.New("the ffmpeg that makes its AAC can be neither started nor ended")
+var (
+	errEncoderStuck  = errors.New("the ffmpeg that makes its AAC can be neither started nor ended")
+	errEncoderSilent = errors.New("ffmpeg makes no AAC of its audio")
+)
 
 // encoder makes AAC of one publication's audio.
 type encoder struct {
@@ -27,6 +33,7 @@ type encoder struct {
 	publication media.PublicationName
 	start       media.Position   // the position of the converter's time zero
 	input       chan feed.Packet // to the goroutine that owns its ffmpeg, which ends when this is closed
+	unanswered  time.Duration    // of audio since its latest output
 }
 
 // encode passes a frame to its stream's encoder if it is audio. Any frame of a new publication ends the old one's encoder.
@@ -44,6 +51,9 @@ func (p *Packager) encode(id media.StreamID, s *stream, frame *media.Frame) {
 		at := feed.FromTicks(int64(frame.Position - e.start))
 		select {
 		case e.input <- feed.Packet{PTS: at, DTS: at, Data: frame.Payloads[0]}:
+			if e.unanswered += feed.OpusDuration(frame.Payloads[0]); e.unanswered > maxUnanswered {
+				p.lose(id, errEncoderSilent)
+			}
 		default:
 			p.lose(id, errEncoderStuck)
 		}
@@ -60,6 +70,7 @@ func (p *Packager) startEncoder(id media.StreamID, s *stream, first *media.Frame
 				return
 			}
 			for _, sample := range samples {
+				e.unanswered = 0
 				s.update(func(state *hls.Stream) { state.AddAAC(e.name, sample) })
 			}
 		})

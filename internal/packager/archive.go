@@ -114,17 +114,18 @@ func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
 	if err != nil {
 		return clip{}, err
 	}
-	c := clip{whole.Between(from, to), true, whole, from}
+	current, over := whole, true
+	if s := p.stream(request.Stream); s != nil {
+		s.read(func(state *hls.Stream) { current, over = whole.Expecting(state.FirstPicture()), state.Over(mono.Now()) })
+	}
+	c := clip{current.Between(from, to), true, whole, from}
 	if c.Empty() {
 		return clip{}, signal.Refuse(signal.NotFound, "this packager has no recording of %v at that time", request.Stream)
 	}
 	if !to.IsZero() && !whole.End().Before(to.Add(maxWait)) {
 		return c, nil
 	}
-	if s := p.stream(request.Stream); s != nil {
-		s.read(func(state *hls.Stream) { c.ended = state.Over(mono.Now()) })
-	}
-	c.ended = c.ended && !p.endings.mayGoOn(request.Stream, whole.End())
+	c.ended = over && !p.endings.mayGoOn(request.Stream, whole.End())
 	return c, nil
 }
 

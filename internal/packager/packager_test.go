@@ -138,3 +138,21 @@ func TestAPackagerSubscribesToAStreamThatItRecordsAtTheFirstFrame(t *testing.T) 
 		t.Errorf("it has subscribed to %v", tree.streams)
 	}
 }
+
+func TestAudioOfWhichFFmpegMakesNoAACCountsAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, id := slog.New(slog.DiscardHandler), media.StreamID{Broadcast: "cup", Stream: "game"}
+		p := &Packager{tree: fedTree{}, config: Config{FFmpeg: "/dev/null/ffmpeg", Log: log}, streams: map[media.StreamID]*stream{}, encoders: map[media.StreamID]*encoder{}}
+		p.recorder = testkit.Must(recording.Open(t.TempDir(), log))
+		defer p.recorder.Close()
+		defer p.stopEncoder(id)
+		start, sender := media.Position(time.Now().Unix())*media.Second, hlstest.Sender{Publication: media.Publication{Name: 1}, FrameRate: 5, Group: time.Second, Height: 90}
+		for _, frame := range sender.Frames(start, start+media.Ticks(maxUnanswered)+2*media.Second) {
+			p.add(id, frame, time.Now())
+			synctest.Wait()
+		}
+		if stats := p.recorder.Stats(); stats.LostFrames < 50 || !strings.Contains(stats.Loss, "no AAC") {
+			t.Errorf("the recorder says %+v", stats)
+		}
+	})
+}

@@ -159,6 +159,11 @@ func (s *Stream) finishTracks() {
 	}
 }
 
+// FirstPicture returns the latest publication, and the position of its first picture. That is zero if it has had none.
+func (s *Stream) FirstPicture() (media.PublicationName, media.Position) {
+	return s.publication.Name, s.firstPicture
+}
+
 // Live reports whether the stream has a sender.
 func (s *Stream) Live() bool { return s.endedAt == 0 }
 

@@ -73,7 +73,7 @@ func (t *take) between(from, to time.Time) (kept take) {
 	if last := leading[len(leading)-1]; !to.IsZero() && to.Before(t.endedAt) {
 		end = last.end + media.Ticks(max(to.Sub(last.timeOf(last.end)), 0))
 	}
-	kept.trimmed = t.trimmed && start == 0
+	kept.trimmed, kept.startsEarlier = t.trimmed && start == 0, t.startsEarlier
 	for r := range hls.Renditions {
 		if t.listedFrom[r] >= start {
 			kept.listedFrom[r], kept.onlyGaps[r] = t.listedFrom[r], t.onlyGaps[r]

@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/cmaf"
@@ -65,6 +67,8 @@ func (r *Recording) readSegment(track *cmaf.Init, s stored) ([]byte, error) {
 		return nil, err
 	case len(data) != s.bytes:
 		err = fmt.Errorf("it has %d bytes, and was stored with %d", len(data), s.bytes)
+	case s.checksum != 0 && crc32.ChecksumIEEE(data) != s.checksum:
+		err = errors.New("its checksum is not the one that it was stored with")
 	case s.made == cutKind:
 		data, err = cut(track, data, s.start, s.end)
 	}
@@ -179,6 +183,17 @@ func decodableAfter(last stored, pictures []stored) []stored {
 		pictures = pictures[1:]
 	}
 	return pictures
+}
+
+// MissingAAC returns by how much the stored AAC is shorter than the Opus.
+func (r *Recording) MissingAAC() time.Duration {
+	length := func(rendition hls.Rendition) (sum media.Position) {
+		for _, s := range r.segments(rendition) {
+			sum += s.framesEnd() - s.start
+		}
+		return sum
+	}
+	return max(length(hls.Opus)-length(hls.AAC), 0).Duration()
 }
 
 // Has reports whether any of the recording is stored in a rendition.

@@ -47,5 +47,7 @@ func (s *stored) scan(fields string) (whole bool) {
 	scanNumber(f, "ahead=", &s.ahead)
 	scanBool(f, "late=", &s.late)
 	scanNumber(f, "lacked=", &s.lacked)
+	f.failed = false // most entries have no lacked
+	scanNumber(f, "crc32=", &s.checksum)
 	return whole
 }

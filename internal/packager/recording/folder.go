@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io/fs"
@@ -351,12 +352,12 @@ func (f *folder) writeIndex() error {
 	return err
 }
 
-// create makes a file durable. A whole one that has the name already is kept, since a name always stands for the same bytes.
+// create makes a file durable. One that has the name and the bytes already is kept.
 func (f *folder) create(name string, data []byte) error {
-	switch file, err := f.stat(name); {
-	case err != nil:
+	switch found, err := os.ReadFile(filepath.Join(f.path, name)); {
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
-	case file != nil && file.Size() == int64(len(data)):
+	case err == nil && bytes.Equal(found, data):
 		return f.syncPath(f.path)
 	default:
 		return f.replace(name, data)

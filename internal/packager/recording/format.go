@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"strconv"
@@ -44,6 +45,7 @@ type stored struct {
 	publication media.PublicationName
 	start, end  media.Position
 	bytes       int
+	checksum    uint32 // zero if the entry has none
 	independent bool
 	idle, ahead media.Position // as in hls.Segment
 	late        bool           // see folder.comesLate
@@ -56,6 +58,7 @@ func entryOf(segment *hls.Segment) stored {
 	return stored{
 		name: segment.Name, init: segment.Init.Name, publication: segment.Publication,
 		start: segment.Start, end: segment.End, bytes: len(segment.Data), independent: segment.Independent, idle: segment.Idle, ahead: segment.Ahead,
+		checksum: crc32.ChecksumIEEE(segment.Data),
 	}
 }
 
@@ -81,6 +84,9 @@ func (s stored) text(previous stored) []byte {
 	text := fmt.Appendf(nil, segmentTag+segmentFields+timingFields, s.take, s.publication, s.start, s.end, s.bytes, s.independent, s.idle, s.ahead, s.late)
 	if s.lacked > 0 {
 		text = fmt.Appendf(text, ",lacked=%d", s.lacked)
+	}
+	if s.checksum != 0 {
+		text = fmt.Appendf(text, ",crc32=%010d", s.checksum)
 	}
 	entry := hls.Entry{Name: s.name, Init: s.init, Start: s.start - s.ahead, Length: s.end - s.start, Discontinuity: previous.name != "" && !s.follows(previous)}
 	return entry.Append(append(text, '\n'), previous.init, ownName)

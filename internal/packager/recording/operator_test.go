@@ -286,3 +286,49 @@ func TestABackupThatIsCopiedInAfterTheLastSenderLosesNoTake(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupThatExpiresBetweenTwoSendersTakesNoNewerTakeWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, backup := newRig(t), t.TempDir()
+		old, before, after := segmentsOf(1, 2*time.Second, 0, 6), segmentsOf(2, 2*time.Second, 60, 66), segmentsOf(3, 2*time.Second, 90, 96)
+		record(t, backup, old)
+		r.send(before)
+		copyFiles(folderOf(backup, game), folderOf(r.disk, game))
+		for _, s := range slices.Concat(old, before) {
+			testkit.Must(0, os.Chtimes(filepath.Join(folderOf(r.disk, game), s.Name), time.Time{}, hls.Time(s.End)))
+		}
+		for range 2 {
+			r.recorder.sweep(t.Context(), hls.Time(noon+30*media.Second))
+		}
+		r.send(after)
+		if got := named(t, r.disk, slices.Concat(old, before, after)); len(got) != len(before)+len(after) {
+			t.Errorf("the recording has %v", got)
+		}
+	})
+}
+
+func TestAnExportNamesASegmentWhoseFramesAreDamaged(t *testing.T) {
+	truth := segmentsOf(1, 2*time.Second, 0, 6)
+	for _, s := range truth {
+		dir, data := t.TempDir(), bytes.Clone(s.Data)
+		record(t, dir, truth)
+		data[len(data)-3] ^= 1
+		testkit.Must(0, os.WriteFile(filepath.Join(folderOf(dir, game), s.Name), data, 0))
+		if err := testkit.Must(Read(dir, game)).Export(t.Context(), io.Discard, hls.Opus); err == nil || !strings.Contains(err.Error(), s.Name+" is damaged") {
+			t.Errorf("with a changed bit in %s, the export says %v", s.Name, err)
+		}
+	}
+}
+
+func TestARecordingKnowsHowMuchOfItsAudioHasNoAAC(t *testing.T) {
+	dir, segments := t.TempDir(), packaged(trackOf(1, media.Audio, 0, 20))
+	for _, opus := range segments[:3] {
+		aac := *opus
+		aac.Rendition, aac.Name = hls.AAC, "aac-"+opus.Name
+		segments = append(segments, &aac)
+	}
+	record(t, dir, segments)
+	if missing := testkit.Must(Read(dir, game)).MissingAAC(); missing.Round(time.Second) != 14*time.Second {
+		t.Errorf("it says %v", missing)
+	}
+}

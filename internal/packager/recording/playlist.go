@@ -28,7 +28,7 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 		return p
 	}
 	for i, t := range r.takes {
-		if !ended && i == len(r.takes)-1 && t.end-t.start < storedWithin {
+		if !ended && (i == len(r.takes)-1 && t.end-t.start < storedWithin || t.startsEarlier && r.mayGrow(i, 0)) {
 			break // a segment with an earlier start may still come
 		}
 		segments := r.listing(i, rendition, ended)
@@ -41,6 +41,19 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
 		}
 	}
 	return p
+}
+
+// Expecting returns the recording for a replay of a publication whose first picture lies at a position, or at zero if it has had none.
+// That picture is stored only once the video has gone on, and may then move the start of all renditions.
+func (r *Recording) Expecting(publication media.PublicationName, firstPicture media.Position) *Recording {
+	i := slices.IndexFunc(r.takes, func(t take) bool { return t.publication == publication })
+	if i < 0 || firstPicture == 0 || firstPicture >= r.takes[i].senderStart() || r.takes[i].trimmed || r.takes[i].picturesEnd() != 0 {
+		return r
+	}
+	expecting := *r
+	expecting.takes = slices.Clone(r.takes)
+	expecting.takes[i].startsEarlier = true
+	return &expecting
 }
 
 // mayGrow reports whether a take of a recording that has not ended can get another segment of a rendition.
@@ -161,9 +174,12 @@ func fillers(filler stored, start, end media.Position) (segments []stored) {
 	return segments
 }
 
-// withoutBreak ends a last picture that is held through the break after the take.
-func (t *take) withoutBreak(segments []stored) []stored {
+// withoutBreak ends a last picture that is held through the break after the take. A take that is growing may yet go on after it, so there it waits.
+func (t *take) withoutBreak(segments []stored, growing bool) []stored {
 	if n := len(segments); n > 0 && segments[n-1].end-t.end > maxHole-hls.MaxSegmentLength {
+		if growing {
+			return segments[:n-1]
+		}
 		return cutAt(slices.Clone(segments), segments[n-1].framesEnd())
 	}
 	return segments

@@ -27,15 +27,16 @@ type Recording struct {
 
 // take is a stretch of one publication, with no long break.
 type take struct {
-	number      int
-	publication media.PublicationName
-	start, end  media.Position
-	ahead       media.Position // of the time of day, at its start
-	endedAt     time.Time
-	trimmed     bool                           // retention may have taken its start
-	listedFrom  [hls.Renditions]media.Position // as in expired
-	onlyGaps    [hls.Renditions]bool           // likewise
-	segments    [hls.Renditions][]stored
+	number        int
+	publication   media.PublicationName
+	start, end    media.Position
+	ahead         media.Position // of the time of day, at its start
+	endedAt       time.Time
+	trimmed       bool                           // retention may have taken its start
+	startsEarlier bool                           // a segment from before its start has yet to be stored
+	listedFrom    [hls.Renditions]media.Position // as in expired
+	onlyGaps      [hls.Renditions]bool           // likewise
+	segments      [hls.Renditions][]stored
 }
 
 // set gives the take a rendition's segments, which it may share with others.

@@ -36,7 +36,7 @@ func (t *take) pictures(layer hls.Rendition, growing bool) (segments []stored) {
 			}
 		}
 		if next.name == "" || growing && own.name == "" && next.end+storedWithin > t.picturesEnd() {
-			return t.withoutBreak(segments)
+			return t.withoutBreak(segments, growing)
 		}
 		if nextLayer != layer && next.end > own.start+media.SameInstant {
 			next = cutAt([]stored{next}, own.start)[0]

@@ -3,6 +3,7 @@ package recording
 import (
 	"cmp"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -124,7 +125,7 @@ func (f *finder) describe(r hls.Rendition, file fs.FileInfo, sound []stored) (st
 		return stored{}, err
 	}
 	s := stored{name: file.Name(), start: outline.Start, end: outline.End, idle: outline.Idle, bytes: len(data), independent: outline.Init != nil}
-	if s.independent {
+	if s.checksum = crc32.ChecksumIEEE(data); s.independent {
 		s.init = outline.Init.Name
 	}
 	if r == hls.AAC { // its name is that of its encoder
