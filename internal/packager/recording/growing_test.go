@@ -64,3 +64,26 @@ func TestAGrowingReplayThatBeginsInAStillPictureChangesNoEntry(t *testing.T) {
 	}
 	watchGrow(t, hls.Time(noon+12*media.Second), trackOf(1, 0, 0, 6), trackOf(1, 0, 24, 40), trackOf(1, media.Audio, 0, 40))
 }
+
+// hls.js stays frozen for a while after gaps that only the video has.
+func TestAReplayListsNoGapForAStillPicture(t *testing.T) {
+	if testkit.ExpectFailure(t, "video0 has nothing after") {
+		return
+	}
+	dir, recording := recorded(t, trackOf(1, 0, 0, 5), trackOf(1, 0, 30, 40), trackOf(1, media.Audio, 0, 40))
+	played(t, dir, recording, 0)
+}
+
+// hls.js cannot start if they begin far apart.
+func TestRenditionsBeginTogetherOnceRetentionHasReachedAStillPicture(t *testing.T) {
+	if testkit.ExpectFailure(t, "the video begins .* before the audio") {
+		return
+	}
+	dir := t.TempDir()
+	recordInTime(t, dir, packaged(trackOf(1, 0, 0, 5), trackOf(1, 0, 30, 40), trackOf(1, media.Audio, 0, 40)))
+	testkit.Must(0, testkit.Must(openFolder(dir, game, noSync)).expire(hls.Time(noon+15*media.Second), true))
+	left := testkit.Must(Read(dir, game))
+	if apart := left.Playlist(hls.Opus, true).Entries[0].Start - left.Playlist(0, true).Entries[0].Start; apart > hls.MaxSegmentLength {
+		t.Errorf("the video begins %v before the audio", apart.Duration())
+	}
+}

@@ -1,0 +1,15 @@
+# A recording lacks AAC without a warning
+
+Ids: shelf-12, of 7c3d1276
+State: fixed
+Found by: a model tester of the operator's tools
+
+**How it showed.** The packager's ffmpeg could not be started again, and 6 s of 46 s had AAC. No counter rose, and `export --audio aac` said nothing.
+
+**Cause.** Only a full queue before the encoder counted, and `export` asked only whether there was any AAC.
+
+**Fix.** Once an encoder has taken 10 s of audio without any output, each further packet counts as lost. Shorter holes are not counted, since a slow ffmpeg looks the same at first. `export` reports missing AAC from one second on.
+
+**Cost.** An ffmpeg that is over 10 s late raises the alert even if it then catches up.
+
+**Tests.** `TestAudioOfWhichFFmpegMakesNoAACCountsAsLost` and `TestARecordingKnowsHowMuchOfItsAudioHasNoAAC`.

@@ -1,0 +1,15 @@
+# A still picture at a sender's start renumbers a growing replay
+
+Ids: shelf-7, of 7c3d1276
+State: fixed
+Found by: a model tester of the operator's tools
+
+**How it showed.** A new sender's video began before its audio, and paused within its first segment. Silence was later put before five listed audio entries, and hls.js stopped. f187c207 did not show it.
+
+**Cause.** That segment is stored only when the video goes on, and it then moved the take's start back.
+
+**Fix.** The packager tells the replay where the publication's first picture lies. A take that will begin there is not listed until it has video.
+
+**Cost.** The audio of such a take waits for the video, or for the sender to leave.
+
+**Test.** `TestAGrowingReplayChangesNoEntryWhenASendersFirstPictureStandsStill`.
