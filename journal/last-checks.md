@@ -1,6 +1,6 @@
 # The last checks of 0.7.1
 
-All of these ran on 21062215, and only [one small fix](bugs/listed-stream-refused-before-its-first-frame.md) has followed.
+These ran on 21062215, unless they name another commit. Fixes to migration, overload, recordings, webhooks and the gateway have followed.
 
 ## The finds' scripts
 

@@ -122,7 +122,6 @@ func webhooksOriginDies(w *world) {
 	w.expectEvents(r, "started origin-1", "ended origin-1 origin-lost")
 }
 
-// webhooksAcrossASplit parts an origin and an edge from the sender. Its stream has not ended.
 // webhooksPastACutLink ends a stream while the origins reach every node but each other. Only the sender's knows when and why.
 func webhooksPastACutLink(w *world) {
 	r := w.receiveWebhooks(false)
@@ -138,6 +137,7 @@ func webhooksPastACutLink(w *world) {
 	w.expectEvents(r, "started "+origin, "ended "+origin+" stopped")
 }
 
+// webhooksAcrossASplit parts an origin and an edge from the sender. Its stream has not ended.
 func webhooksAcrossASplit(w *world) {
 	r := w.receiveWebhooks(false)
 	l, _ := w.smallLayout(seats, 2)

@@ -2,7 +2,7 @@
 
 Ids: N31, N92 of f187c207
 
-State: fixed
+State: partly fixed
 
 In `scale/breadth` [with 400,000 viewers](../four-hundred-thousand.md), 3 of 65,062 failovers broke P5. Two were stock clients that had been admitted within 0.1 s before one of their backups was killed and restarted.
 That backup had not yet heard the viewer, so the owner knew no address at which it could stand by again. When the owner and the other backup later failed together, the viewer got no more video.

@@ -25,3 +25,5 @@ After a queue, the window now grows with the live rate of that link alone. The n
 **Limit.** A parent keeps 3 s of chunks. In runs with a load of over 100 on 32 cores, origins sent senders away and relays skipped even before the cut. The packager counted its skips as lost frames.
 
 **Tests.** `TestABusyNodeLosesNoFrameWhenItsRelayDies`, `TestABusyNodeCatchesUpAtARelayWhoseLinkHasLatelyHadAQueue` and `TestAPackagerSkipsNothingThatItsRelayStillHas` in `sim/treesim`. Without the second fix, the second test lost frames in three seeds of four.
+
+**Review.** A model reviewer who did not write the change checked the new `seatless` field of `treesim`'s hosts. Only the packager's test sets it, so the older tests run as before.

@@ -12,3 +12,5 @@ It ended its own after waiting 3 s for a backup (`backupWait`).
 **Not tried.** A draining edge would have to seat inherited sessions, and keep all stock sessions for most of its 25 s. The last edge of a fleet that is being stopped must not wait like that.
 
 **Test.** `TestKnownIssues/a-drain-does-not-outwait-a-cut` in `sim`, whose schedule shows it in 40 seeds of 40.
+
+**Review.** A model reviewer who did not write the change checked the long gap that this schedule was later allowed as a side effect. A session that has been ended always has one, and no schedule that must pass is affected.

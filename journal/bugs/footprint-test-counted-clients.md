@@ -16,3 +16,5 @@ Up to 30 of the 200 clients stayed, as the number of goroutines showed, and thei
 **Cost.** None.
 
 **Test.** None: it is a fault of the test.
+
+**Review.** A model reviewer who did not write the change checked the test: its six cases, its visitors and its limit are the same, and the server's connections stay open. Four cores do ease it slightly on a large machine: with `GOMAXPROCS` at 32, it passed twice, but measured up to 2 kB more in five cases and 8 to 15 kB more in the other.

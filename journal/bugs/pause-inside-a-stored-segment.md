@@ -1,7 +1,7 @@
 # A pause inside a stored segment loses the pictures after it
 
 Ids: shelf-2, shelf-6 and part of shelf-3, of 7c3d1276
-State: fixed
+State: partly fixed
 Found by: a model tester of the operator's tools
 
 **How it showed.** A packager restarted during a sender's break, and the export lacked 59 pictures from after it, or had pictures without their references.
@@ -16,6 +16,10 @@ After a restart, a keyframe keeps its own time. Any other first picture is still
 **Tries that failed.** The first version stored the keyframe in both files, because stored times are rounded to 0.1 ms. The first tests had only round times, and missed that.
 A seeded test found it, and then a second such case in 1 of 600 seeds. 4,000 seeds pass now.
 
-**Cost.** One more file for each such pause. A pause that ends without a keyframe, inside one segment, is still not filled from another layer.
+**Cost.** One more file for each such pause.
+
+**What is left.** A pause that ends without a keyframe, inside one segment, is still not filled from another layer. `TestAnExportFillsALayersPauseThatEndsWithoutAKeyframe` is expected to fail.
 
 **Tests.** `TestAPackagerThatRestartsInASendersBreakLosesNoFrame`, `TestAPackagerThatRestartsNearAPauseStoresEachFrameOnce`, `TestAnExportFillsALayersPauseWithinOneSegment` and `TestAReplayGoesOnAtTheFirstKeyframeAfterALongBreak`.
+
+**Review.** A model reviewer who did not write the change checked `expireBySeconds` and `recordInTime`, neither of which f187c207 had. They still date each file by the end of its segment, now also for both halves of a divided one, and their steps and verdicts are the same.

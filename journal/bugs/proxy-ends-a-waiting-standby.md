@@ -11,3 +11,5 @@ Found by: a model tester of clients and connectors
 **Fix.** The gateway opens such a session again while the other one lives. That costs one offer every 2 s.
 
 **Test.** `TestASessionThatAProxyRefusedIsOpenedAgainWhileTheOtherLives`.
+
+**Review.** A model reviewer who did not write the change checked `TestASessionThatBrokeALimitIsOpenedAgainWhileTheOtherLives`. Its body only moved into a function that both tests call, and the mock door answers it as before.

@@ -37,3 +37,5 @@ A file does not hold everything that its entry did. `ahead` is estimated from th
 ## The tests
 
 `TestABackupThatIsCopiedInAfterTheLastSenderLosesNoTake`, and those of `unlisted_test.go` in `internal/packager/recording`. The last two there show what remains, and are expected to fail.
+
+**Review.** A model reviewer who did not write the change checked `TestABackupThatIsCopiedInAfterTheLastSenderLosesNoTake`. It lost only its mark as an expected failure, so it must now pass.

@@ -33,3 +33,5 @@ Those were not traced. A delay of over 250 ms is enough in virtual time: if only
 Four seeds each did not show it with steps of up to 400 ms, or with relays that take such steps too. `TestChildrenWithVeryLongStepsAreNotTakenForAFullLink` in `treesim` is expected to fail.
 
 **Test.** `TestBusyNodesDoNotTakeTheirLinksForFull` in `internal/sim/treesim`. [The journal](../tournament.md) has the runs on real processes.
+
+**Review.** A model reviewer who did not write the change checked the new `warnings` field of `treesim`'s world. It only collects log lines, and no older test sets it.

@@ -31,4 +31,4 @@ That tester and two others left these leads, none of which was traced:
 
 Testers of the later fixes left two more. Only 14 of 38 sessions were covered 6 to 8 s after a cut of half a second. One newcomer waited 4.3 s during two faults.
 
-[Ten campaigns on the final code](../last-checks.md#a-record-with-fresh-seeds) have further findings, most of which were traced.
+[Ten campaigns at 21062215](../last-checks.md#a-record-with-fresh-seeds) have further findings, most of which were traced.

@@ -174,3 +174,13 @@ func TestAnExportFillsALayersPauseWithinOneSegment(t *testing.T) {
 	}
 	expireBySeconds(t, tracks...)
 }
+
+func TestAnExportFillsALayersPauseThatEndsWithoutAKeyframe(t *testing.T) {
+	if testkit.ExpectFailure(t, "the export has 486 of 500 pictures") {
+		return
+	}
+	_, whole := recorded(t, trackOf(1, 0, 0, 50), standingStill(6.3, 1.4, trackOf(1, 1, 0, 48.6)), trackOf(1, media.Audio, 0, 50))
+	if pictures := decodedPictures(t, whole); pictures != 500 {
+		t.Errorf("the export has %d of 500 pictures", pictures)
+	}
+}
