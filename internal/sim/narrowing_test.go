@@ -13,7 +13,7 @@ import (
 func init() {
 	schedules["narrows-deep"] = schedule{narrowsForGood(300*time.Millisecond, 1500*time.Millisecond), 8}
 	schedules["narrows-shallow"] = schedule{narrowsForGood(40*time.Millisecond, 300*time.Millisecond), 0}
-	knownIssues["a-narrowing-costs-two-keyframes"] = knownIssue{"narrows-shallow", longGap, 1, 10}
+	knownIssues["a-narrowing-costs-two-keyframes"] = knownIssue{"narrows-shallow", longGap, 1, 100}
 	schedules["narrows-short-queue"] = schedule{narrowsBehindAShortQueue, 0}
 	knownIssues["a-short-queue-sheds-viewers-who-fit"] = knownIssue{"narrows-short-queue", `were sent away although they fit`, 1, 1000}
 	schedules["narrows-with-sound"] = schedule{narrowsWithSound(55, 90), 0}
