@@ -47,6 +47,7 @@ func (t *Tail) Update(now, sentAt mono.Time, said *wire.OnAir, sampleLife time.D
 	if order > 0 || order == 0 && (said.Position > t.position || said.Position == t.position && frameAt.Add(doubt) < t.FrameAt.Add(t.doubt)) {
 		t.position, t.FrameAt, t.doubt, t.HasAudio = said.Position, frameAt, doubt, said.HasAudio
 	}
+	// Samples are dated from the newest position on any track, so video that comes after its audio counts as trailing. Joint.Lead relies on that.
 	for _, key := range said.Keys {
 		if key.Digest != 0 && order >= 0 {
 			t.Samples.Add(frameAt.Add((key.Position-said.Position).Duration()-doubt), key.Position, key.Digest, sampleLife)
@@ -68,6 +69,10 @@ type Candidate struct {
 	sampler  trail.Sampler
 	meter    trail.Meter
 	brought  trail.Aired // its own samples, on air or not
+
+	audioPosition media.Position // of its latest audio frame
+	audioAt       mono.Time      // when that was captured
+	videoLag      time.Duration  // how much later its latest keyframe came than the audio of the same moment
 }
 
 // NewCandidate returns the candidate for a new session.
@@ -77,11 +82,23 @@ func NewCandidate(source Source, record *catalog.Record, tail *Tail) *Candidate 
 
 // Digest takes each of the sender's frames, and returns its digest if it is a sample, as trail.Sampler does.
 func (c *Candidate) Digest(frame *media.Frame, captured mono.Time) int64 {
+	c.noteVideoLag(frame, captured)
 	digest := c.sampler.Digest(frame)
 	if digest > 0 || digest < 0 && frame.Alone {
 		c.brought.Add(captured, frame.Position, digest, signal.MaxTrail)
 	}
 	return digest
+}
+
+func (c *Candidate) noteVideoLag(frame *media.Frame, captured mono.Time) {
+	switch {
+	case frame.Track == media.Audio:
+		c.audioPosition, c.audioAt = frame.Position, captured
+	case frame.Key && c.audioPosition > frame.Position:
+		c.videoLag = captured.Sub(c.audioAt) + (c.audioPosition - frame.Position).Duration()
+	case frame.Key:
+		c.videoLag = 0
+	}
 }
 
 // Compare takes a sample that came while the sender was off the air, to measure its trail by.
@@ -105,6 +122,9 @@ func (c *Candidate) ReviseTrail(now mono.Time) {
 	measured, allowed := c.meter.Read(now, ref), c.Source.trailBehind(c.tail.Source)
 	if measured.Exact {
 		allowed = min(allowed, c.Source.Trail.Length)
+	} else if c.Source.Sender != c.tail.Source.Sender {
+		// A Joint has one floor for all tracks, so a keyframe must follow the other sender's audio too. A measured trail includes that.
+		allowed += max(c.videoLag+hop.BeatInterval-UnknownLag, 0)
 	}
 	// A sender that has been overtaken brings pictures that were skipped, and nothing on air matches those. One that has connected since is another.
 	if ahead := c.tail.Source.Ahead; !measured.Current && ahead.Of == c.Source.Priority && ahead.By <= ref.Limit && !ref.Aired.BeganBefore(c.Source.SenderAt) {

@@ -75,6 +75,7 @@ type sender struct {
 	lag        time.Duration // of its frames, which its origin cannot measure
 	behind     time.Duration // its source reaches its encoder, which must be its own, so much later
 	delay      time.Duration // likewise, which it can
+	videoLag   time.Duration // its video leaves so much later than the audio of the same moment
 	backlog    time.Duration // of the pictures with which its first session opens
 	feigns     bool          // though deaf, it offers to take requests
 	unchecked  bool          // it answers no connectivity checks
@@ -354,6 +355,9 @@ func (s *sender) encode(captured mono.Time, number uint32, keys map[*encoder]key
 	case c == nil || c.waits:
 	case s.silent:
 		s.world.after(s.lag+s.delay, func() { c.chained = 0 })
+	case s.videoLag > 0:
+		s.world.after(s.lag+s.delay, func() { s.deliverAudio(c, instant) })
+		s.world.after(s.lag+s.delay+s.videoLag, func() { s.deliver(c, instant) })
 	case s.lag+s.delay == 0:
 		s.deliver(c, instant)
 	default:
@@ -409,9 +413,7 @@ func (s *sender) deliver(c *session, at instant) {
 	}
 	if s.blind {
 		c.chained = 0
-		c.origin.do(func() {
-			c.publication.Deliver(now, c.origin.wallClock(), s.frame(media.Audio, at, true), now.Add(-s.delay))
-		})
+		s.deliverAudio(c, at)
 		return
 	}
 	if c.chained |= at.keys; s.torn {
@@ -432,10 +434,18 @@ func (s *sender) deliver(c *session, at instant) {
 				c.publication.Deliver(now, c.origin.wallClock(), s.frame(layer, at, at.keys.Has(layer)), now.Add(-s.delay))
 			}
 		}
-		if c.chained != 0 && !s.mute || s.layers == 0 {
+		if c.chained != 0 && !s.mute && s.videoLag == 0 || s.layers == 0 {
 			c.publication.Deliver(now, c.origin.wallClock(), s.frame(media.Audio, at, true), now.Add(-s.delay))
 		}
 	})
+}
+
+func (s *sender) deliverAudio(c *session, at instant) {
+	if now := s.world.now; c.reachable() {
+		c.origin.do(func() {
+			c.publication.Deliver(now, c.origin.wallClock(), s.frame(media.Audio, at, true), now.Add(-s.delay))
+		})
+	}
 }
 
 func (s *sender) keyframesDue(now, captured mono.Time) (keys keyframe.Layers) {
