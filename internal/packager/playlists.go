@@ -23,6 +23,9 @@ const (
 	maxWait = 8 * time.Second
 	// continuous is the parameter that asks for live playlists without discontinuities, and whose dates are the timeline. Our player needs both.
 	continuous = "continuous"
+	// hold is the parameter that asks for video without a hole at a short break between senders. If a commentary plays on
+	// through such a hole, Chromium shows nothing for 3 s. hls.js also takes the gap for an error, changes codecs, and can stop for good.
+	hold = "hold"
 	// lineage is the parameter by which the index ties a player to one history of senders. See hls.Lineage.
 	lineage = "lineage"
 	// behind is the parameter that has a live playlist leave out that many of the newest segments.
@@ -150,6 +153,9 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	// HLS wants a discontinuity at the same moment in every rendition, and a commentary's sender changes at moments of its own.
 	if offers[len(offers)-1].Commentary != "" {
 		request.Query.Set(continuous, "1")
+		if !forChromium {
+			shifts.Set(hold, "1")
+		}
 	}
 	index := hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
 		address := url.URL{Path: offer.Rendition.Playlist()}
@@ -249,6 +255,9 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	}
 	if request.Query.Get(continuous) == "1" {
 		playlist.DropDiscontinuities()
+	}
+	if request.Query.Get(hold) == "1" && rendition.IsVideo() {
+		playlist.HoldLastPictures()
 	}
 	playlist.SetBack(media.Position(secondsAhead) * media.Second)
 	return playlist.Text(p.addresses(request)), nil

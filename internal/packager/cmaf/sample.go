@@ -95,6 +95,26 @@ func (i *Init) Fragment(samples []Sample, end media.Position) []byte {
 	return data
 }
 
+// HoldLastPicture returns a video segment or part whose last picture lasts just past a position, so that no rounding leaves a hole before it.
+// It never shortens a picture, and returns what it cannot change as it is.
+func HoldLastPicture(segment []byte, until media.Position) []byte {
+	var parts fmp4.Parts
+	if err := parts.Unmarshal(segment); err != nil || len(parts) == 0 {
+		return segment
+	}
+	for _, track := range parts[len(parts)-1].Tracks {
+		left := int64(AnyVideo.time(until+videoTimeStep) - track.BaseTime)
+		for n, sample := range track.Samples {
+			if n == len(track.Samples)-1 && left > int64(sample.Duration) && left <= math.MaxUint32 {
+				sample.Duration = uint32(left)
+			}
+			left -= int64(sample.Duration)
+		}
+	}
+	data, _ := marshal(parts.Marshal) // only the writer could fail, and it is memory
+	return data
+}
+
 // Rewrite turns a segment of this track into one fragment of another file. There it has the given track ID, sequence number and start.
 func (i *Init) Rewrite(segment []byte, id int, sequence uint32, start media.Position) ([]byte, error) {
 	var parts fmp4.Parts

@@ -13,6 +13,9 @@ const EndTag = "#EXT-X-ENDLIST\n"
 // gapName is the address of every gap. Players do not fetch it.
 const gapName = "gap.m4s"
 
+// UntilParameter gives the position until which the last picture of a sender's last segment or part is to last.
+const UntilParameter = "until"
+
 // Playlist is a media playlist: a live one from Stream.Playlist, or otherwise one that only grows.
 type Playlist struct {
 	Entries []Entry
@@ -31,7 +34,8 @@ type Entry struct {
 	Discontinuity bool
 
 	parts []part
-	open  bool // only its parts are listed
+	open  bool   // only its parts are listed
+	query string // of its address, and of its last part's
 }
 
 // report tells a player that changes rendition which part to ask for.
@@ -53,6 +57,21 @@ func (p *Playlist) DropDiscontinuities() {
 	p.ordinal = 0
 	for i := range p.Entries {
 		p.Entries[i].Discontinuity = false
+	}
+}
+
+// HoldLastPictures has each sender's last picture last until the next sender's first, unless a whole slot between them is a gap.
+// The names stay the same, so a packager that does not know the parameter still has the files.
+func (p *Playlist) HoldLastPictures() {
+	var last *Entry
+	for i, next := range p.Entries {
+		if next.Name == "" {
+			continue
+		}
+		if last != nil && IsCutShort(last.Name) && next.Start-(last.Start+last.Length) < slotLength {
+			last.query = fmt.Sprintf("?%s=%d", UntilParameter, next.Start)
+		}
+		last = &p.Entries[i]
 	}
 }
 
@@ -116,9 +135,13 @@ func (e Entry) Append(text []byte, init string, address func(name string) string
 		text = fmt.Appendf(text, "#EXT-X-MAP:URI=%q\n", address(e.Init))
 	}
 	text = Time(e.Start).AppendFormat(append(text, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
-	for _, part := range e.parts {
+	for i, part := range e.parts {
+		uri := address(part.name)
+		if i == len(e.parts)-1 {
+			uri += e.query
+		}
 		// One frame can outlast the target if its sender pauses, and players refuse a playlist that says so.
-		text = fmt.Appendf(text, "#EXT-X-PART:DURATION=%.5f,URI=%q", seconds(min(part.length, partTarget)), address(part.name))
+		text = fmt.Appendf(text, "#EXT-X-PART:DURATION=%.5f,URI=%q", seconds(min(part.length, partTarget)), uri)
 		if part.independent {
 			text = append(text, ",INDEPENDENT=YES"...)
 		}
@@ -130,5 +153,5 @@ func (e Entry) Append(text []byte, init string, address func(name string) string
 	case e.Name == "":
 		return fmt.Appendf(text, "#EXT-X-GAP\n#EXTINF:%.5f,\n%s\n", seconds(e.Length), gapName)
 	}
-	return fmt.Appendf(text, "#EXTINF:%.5f,\n%s\n", seconds(e.Length), address(e.Name))
+	return fmt.Appendf(text, "#EXTINF:%.5f,\n%s\n", seconds(e.Length), address(e.Name)+e.query)
 }
