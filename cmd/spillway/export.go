@@ -50,10 +50,6 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return errors.New("the recording has no AAC, because its packager had no ffmpeg that made any: leave out --audio")
 	}
 	clip = whole.Between(whole.KeyframeBefore(c.From), c.To)
-	// Each sender's last moments have no AAC.
-	if lacks := clip.MissingAAC(); audio == hls.AAC && lacks >= time.Second {
-		fmt.Fprintf(os.Stderr, "The AAC lacks %v of the audio, which silence replaces. Leave out --audio for all of it\n", lacks.Round(time.Second))
-	}
 	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
@@ -61,6 +57,11 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err := cmp.Or(clip.Export(ctx, file, audio), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(c.File))
 	}
-	_, err = fmt.Printf("Wrote %v of %s to %s\n", clip.Length().Round(time.Second), c.Stream, c.File)
+	result := fmt.Sprintf("Wrote %v of %s to %s\n", clip.Length().Round(time.Second), c.Stream, c.File)
+	// This is no error: some AAC goes with each sender's end, and each restart of the packager.
+	if lacks := clip.MissingAAC(); audio == hls.AAC && lacks >= time.Second {
+		result += fmt.Sprintf("The AAC lacks %v of the audio, which silence replaces. Leave out --audio for all of it\n", lacks.Round(time.Second))
+	}
+	_, err = fmt.Print(result)
 	return err
 }

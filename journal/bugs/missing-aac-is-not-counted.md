@@ -8,7 +8,7 @@ Found by: a model tester of the operator's tools
 
 **Cause.** Only a full queue before the encoder counted, and `export` asked only whether there was any AAC.
 
-**Fix.** Once an encoder has taken 10 s of audio without any output, each further packet counts as lost. Shorter holes are not counted, since a slow ffmpeg looks the same at first. `export` reports missing AAC from one second on.
+**Fix.** Once an encoder has taken 10 s of audio without any output, each further packet counts as lost. Shorter holes are not counted, since a slow ffmpeg looks the same at first. `export` reports missing AAC from one second on, as part of its result. At first it did so on standard error, which made the test of a killed packager fail now and then: a few restarts cost that much AAC.
 
 **Cost.** An ffmpeg that is over 10 s late raises the alert even if it then catches up.
 
