@@ -61,3 +61,5 @@ Behind a short queue, a narrowing can cost two keyframes, so that some viewers f
 Since [cuts judge the lowest layers by their true size](short-queue-sheds-viewers-who-fit.md), 6 of 60 seeds show that and none of the first ten, so its expected failure searches 100.
 
 **Tests.** The schedule `narrows-deep`, and `backlog_test.go`, `cut_test.go` and `surcharge_test.go`. `TestKnownIssues/a-deep-queue-keeps-collapsing` and `a-narrowing-costs-two-keyframes` are expected to fail.
+
+**Review.** A model reviewer who did not write the change checked the wider search of `a-narrowing-costs-two-keyframes`. Its schedule and verdict are the same, and f187c207 did not have it.

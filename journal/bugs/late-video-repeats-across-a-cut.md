@@ -18,3 +18,5 @@ At the heal, a viewer on the primary's side heard 0.6 to 1.0 s again, in 3 of 4 
 **Limits, from reading.** A session's first keyframe has no audio before it, so it shows no lag. And a sender's own lag stands for the other's. If only the other's video is late, this sender's audio trails by more than its pictures, and `trail=` must cover the audio.
 
 **Test.** `TestTwoEncodersWithLateVideoRepeatNothingAcrossACut` in `treesim`. Without the fix, 11 of its 12 seeds fail. With it, 240 seeds pass.
+
+**Review.** A model reviewer who did not write the change checked the new `videoLag` field of `treesim`'s senders. No older test sets it, and without it a sender delivers the same frames at the same times.
