@@ -62,9 +62,6 @@ func (n *Node) liveStreams(broadcasts ...string) (streams, audioOnly []media.Str
 	}
 	carried := map[media.StreamID]bool{}
 	for _, stream := range n.lowest().Streams() {
-		if n.edge == nil { // a packager goes by the directory alone
-			break
-		}
 		if p := n.edge.Live(stream.ID); p != nil {
 			carried[stream.ID] = true
 			add(stream.ID, p.Audio().Rate() > 0, !p.SoundOnly(), p.AwaitsPicture())

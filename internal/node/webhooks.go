@@ -26,7 +26,7 @@ func (p *plan) checkWebhook() error {
 
 // openWebhooks has the node answer the origins that send webhooks.
 func (n *Node) openWebhooks() error {
-	if n.edge != nil || n.packager != nil {
+	if n.edge != nil {
 		webhook.NotLiveCall.Handle(n.calls, n.notLive)
 		webhook.GoneCall.Handle(n.calls, n.originsGone)
 	}
@@ -86,7 +86,7 @@ func (n *Node) sendWebhooks() error {
 	return nil
 }
 
-// notLive returns those of some streams for which the node would tell a viewer so.
+// notLive returns those of some streams for which the edge would tell a viewer so.
 func (n *Node) notLive(_ context.Context, streams []media.StreamID) ([]media.StreamID, error) {
 	live, _, err := n.liveStreams()
 	if err != nil {
@@ -97,7 +97,7 @@ func (n *Node) notLive(_ context.Context, streams []media.StreamID) ([]media.Str
 	}), nil
 }
 
-// originsGone reports whether the node takes all of some origins for dead, and would call a stream that it does not know not live.
+// originsGone reports whether the edge takes all of some origins for dead, and would call a stream that it does not know not live.
 func (n *Node) originsGone(_ context.Context, origins []string) (bool, error) {
 	anyAlive := slices.ContainsFunc(n.fleet.View().Alive, func(m fleet.Member) bool { return slices.Contains(origins, m.Name) })
 	return !anyAlive && n.lowest().Ready() && n.doubt(media.StreamID{}) == nil, nil

@@ -1,15 +1,17 @@
 # While an origin is dead, ends are late or missing unless an upgraded edge runs
 
-Ids: shelf-8, of 7c3d1276
-State: fixed
+Ids: shelf-8, of 7c3d1276; mend-1, of 116d0a0a
+State: open
 Found by: a model tester of the operator's tools
 
 **How it showed.** In a fleet of origins and packagers with one idle origin dead, a stream's end had not come after 90 s. With edges of f187c207, it took 16 s and not 1 s.
 
-**Cause.** While an origin is silent, an edge must confirm each end, and only edges were asked. An edge of f187c207 cannot say that the silent origin is dead.
+**Cause.** While an origin is silent, an edge must confirm each end. An edge of f187c207 cannot say that the silent origin is dead.
 
-**Fix.** In a fleet without edges, packagers confirm ends.
+**A try that failed.** 116d0a0a let packagers confirm ends in a fleet without edges, and the end came in 1 s. A model tester of fixes then split such a fleet in two, and got a false `origin-lost` for a sender that was on air.
+Only the silence of edges makes a node suspect a split. A false end is worse than a late one, so we undid that. A fix needs `health.Split` to count packagers too.
+That tester also saw the false end once at 7c3d1276, when an origin was cut off together with a packager and no edge.
 
-**Cost.** The delay of 15 s beside old edges stays, as a cost of the upgrade in the changelog. Without it, an origin that is back from a cut could name the wrong sender in an end.
+The delay of 15 s beside old edges stays, as a cost of the upgrade in the changelog. Without it, an origin that is back from a cut could name the wrong sender in an end.
 
-**Test.** `TestAStreamEndsInAFleetWithoutEdgesWhileAnOriginIsDead`.
+**Test.** `TestAStreamEndsInAFleetWithoutEdgesWhileAnOriginIsDead` is expected to fail.

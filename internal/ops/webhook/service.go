@@ -249,13 +249,9 @@ func (s *Service) askEdges(ctx context.Context, found *survey, silent []string) 
 	found.othersGone = found.silentGone && s.config.KnowsFleet()
 }
 
-// witnesses returns the names of a few edges. In a fleet without any, packagers stand in.
+// witnesses returns the names of a few edges. Packagers would not do, since they cannot tell a split from a death.
 func witnesses(alive []fleet.Member) (names []string) {
-	role := fleet.Edge
-	if !slices.ContainsFunc(alive, func(m fleet.Member) bool { return m.Has(role) }) {
-		role = fleet.Packager
-	}
-	for _, m := range fleet.Sample(slices.DeleteFunc(slices.Clone(alive), func(m fleet.Member) bool { return !m.Has(role) }), witnessEdges) {
+	for _, m := range fleet.Sample(slices.DeleteFunc(slices.Clone(alive), func(m fleet.Member) bool { return !m.Has(fleet.Edge) }), witnessEdges) {
 		names = append(names, m.Name)
 	}
 	return names

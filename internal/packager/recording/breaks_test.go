@@ -131,6 +131,13 @@ func TestAnExportFromAfterALongBreakBeginsAtTheKeyframeBeforeIt(t *testing.T) {
 	}
 }
 
+func TestAnExportStaysWithItsLayerAcrossALongBreakWithinAGroup(t *testing.T) {
+	_, whole := recorded(t, standingStill(6.35, 12, trackOf(1, 0, 0, 20), trackOf(1, 1, 0, 20), trackOf(1, media.Audio, 0, 20)))
+	if got := decodedPictures(t, whole); got != 200 {
+		t.Errorf("the export has %d of 200 pictures", got)
+	}
+}
+
 func TestAReplayGoesOnAtTheFirstKeyframeAfterALongBreak(t *testing.T) {
 	before := standingStill(6.35, 14, trackOf(1, 0, 0, 6.5), trackOf(1, media.Audio, 0, 14)) // one picture comes after the break
 	dir, whole := recorded(t, before, trackOf(1, 0, 20.5, 28))

@@ -43,9 +43,11 @@ func fillPauses(own, other []stored) (merged []stored) {
 			merged = cutAt(append(cutAt(merged, standIns[0].start), standIns...), keyframe)
 		}
 	}
-	for _, s := range own {
+	for i, s := range own {
 		if s.independent {
 			fillUntil(s.start)
+		} else if i == 0 { // it continues the take before
+			reached = s.start
 		}
 		if merged = append(merged, s); s.independent || s.start-reached <= hls.MinLayerPause {
 			reached = s.framesEnd()
