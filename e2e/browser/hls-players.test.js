@@ -60,3 +60,17 @@ test('a browser with neither WebRTC nor Media Source plays HLS by itself, and ca
   await page.evaluate(`player.close(); window.bare = document.body.appendChild(Object.assign(document.createElement('video'), ${JSON.stringify({ autoplay: true, src })})); 0`);
   await until('a bare video element to play', () => page.evaluate('bare.getVideoPlaybackQuality().totalVideoFrames > 90'), 40_000);
 });
+
+test('a bare video element plays if it is started once it has loaded', { todo: 'see journal/bugs/native-player-loads-before-it-plays.md' }, async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1'] });
+  await cluster.send([{ stream: 'game', audio: '64kbit' }]);
+  const page = await openPage(t, `${cluster.door}/assets/player/index.js`); // any page without a player
+  const src = `${cluster.node('packager-1').http}/hls/cup/game/index.m3u8?token=${cluster.token}`;
+  await page.evaluate(`{
+    window.bare = Object.assign(document.createElement('video'), ${JSON.stringify({ src })});
+    bare.onloadedmetadata = () => setTimeout(() => bare.play().catch(() => {}), 700);
+    document.body.replaceChildren(bare);
+  }`);
+  await until('it to play or fail', () => page.evaluate('!!bare.error || bare.getVideoPlaybackQuality().totalVideoFrames > 90'), 40_000);
+  assert.equal(await page.evaluate('bare.error?.message'), undefined);
+});

@@ -20,6 +20,7 @@ An eighth: in one of three runs of `tidewater` with 3,750 viewers at 8231ff8, 15
 Four more came later:
 
 - An edge [ended by itself](../sizing-the-event.md) on an overloaded machine.
+- On an overloaded machine, our player froze for 13 s in the first test of `fallback.test.js`, when one packager was killed just after the other had woken. Of 78 further players, two froze for about 2 s and none for longer. In the one log that was read, hls.js stopped loading audio after it got the woken packager's shorter playlist, until our player skipped ahead.
 - During several faults of origins, [neither of a stream's senders was asked](origin-wakes-in-a-takeover.md) for a keyframe for 8 s.
 - On a busy machine, viewers who failed over to a stated edge heard `measuring`, and waited up to 7.9 s.
 - `overload/processor-2x` had [one `full` that the judge found false](../third-sweep.md).

@@ -1,0 +1,22 @@
+# Chromium's own player fails if it has loaded everything before it plays
+
+Ids: none
+
+State: open
+
+Found by: repeated joins of a bare video element, in a search for tests that fail now and then
+
+**How it shows.** The element fails with `DEMUXER_ERROR_COULD_NOT_PARSE` as it starts, with no fault anywhere. That was 8 of 8 joins with `play()` 0.7 s after the metadata.
+With `autoplay`, on a busy machine, it was the first join of most new browsers, and 1 of 68 later joins in the same page. By its code, our player starts again after such an error.
+Some joins on that machine also stepped back by up to 0.25 s in their first seconds.
+
+**Cause.** This is from Chromium's media log and from a published version of its `hls_rendition_impl.cc`. The player takes the time before it plays for a pause.
+If it has fetched all three of its segments by then, it drops them and reloads the playlist. It gives up if that has no newer segment. Otherwise it seeks ahead by the pause, once for the video and once for the audio, and the second seek can be the shorter.
+
+**What was tried.** No fix was built. The reload would have to wait for the next segment, but it has the same address and headers as the first request.
+Holding both would put the sound a segment after the video. Telling them apart needs an address for each viewer, which no cache could share.
+
+The bare element in the browser test "a browser with neither WebRTC nor Media Source plays HLS by itself" is open to this race, though it has not been seen to lose it.
+Holding its second audio segment back until it played timed out, so that test is unchanged.
+
+**Test.** "A bare video element plays if it is started once it has loaded" in `e2e/browser/hls-players.test.js` is expected to fail. The step back has no test.
