@@ -14,4 +14,6 @@ That tester also saw the false end once at 7c3d1276, when an origin was cut off 
 
 The delay of 15 s beside old edges stays, as a cost of the upgrade in the changelog. Without it, an origin that is back from a cut could name the wrong sender in an end.
 
-**Test.** `TestAStreamEndsInAFleetWithoutEdgesWhileAnOriginIsDead` is expected to fail.
+**Test.** `TestAStreamEndsInAFleetWithoutEdgesWhileAnOriginIsDead` is expected to fail. The false end has no test.
+
+**Review.** A model reviewer who did not write the change checked this test, which passed only with the try that was undone, and which f187c207 did not have. Its fault and its limit are the same, and it lost only its check of the packager's answer, which no longer exists.
