@@ -90,9 +90,9 @@ func TestKnownIssues(t *testing.T) {
 				return
 			}
 			shows := regexp.MustCompile(`.*(` + issue.reason + `).*`)
-			// Most are found at once. The others get more cores the longer they take, up to a quarter of them.
+			// Most are found at once. The others get more cores the longer they take.
 			for first, end := issue.first, issue.first+issue.seeds; first < end && !t.Failed(); {
-				batch := min(first-issue.first+1, uint64(runtime.GOMAXPROCS(0)+3)/4, end-first)
+				batch := min(first-issue.first+1, uint64(runtime.GOMAXPROCS(0)), end-first)
 				var runs sync.WaitGroup
 				for seed := first; seed < first+batch; seed++ {
 					runs.Go(func() {
