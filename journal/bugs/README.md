@@ -7,28 +7,33 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
+- [A drain ends stock sessions while their only other edge is cut off](drain-does-not-outwait-a-cut.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
+- [A replay's last take without video shows an earlier picture](last-take-shows-an-earlier-picture.md)
 - [A take's last pictures lengthen a silence that the replay has listed](late-pictures-lengthen-a-listed-silence.md)
+- [Video that comes after its audio lengthens a takeover between a gateway's sessions](late-video-lengthens-a-twins-takeover.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [A migrated viewer misses a keyframe that a reconnecting one gets](migrant-misses-a-keyframe.md)
-- [Chromium's own player goes back 8 s after a sender's pause](native-player-goes-back-after-a-pause.md)
+- [Chromium's own player goes back to where it joined after a break](native-player-goes-back-after-a-pause.md)
+- [Chromium's own player fails if it has loaded everything before it plays](native-player-loads-before-it-plays.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
+- [While an origin is dead, ends are late or missing unless an upgraded edge runs](no-end-without-a-new-edge.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
 - [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
-- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
+- [Replays go wrong where the video pauses and the sound goes on](replays-of-a-still-picture.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
-- [A path that narrows behind a short queue sheds viewers who fit](short-queue-sheds-viewers-who-fit.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
+- [An audience of under 50 overfills a path that is not stated](small-audience-overfills-its-path.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
@@ -40,12 +45,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Partly fixed
 
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
+- [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
 - [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)
 - [A path that narrows for a second leaves a few viewers dark for over 3 s](brief-narrowing-darkens.md)
 - [The budget for repairs took every uplink for a full one](budget-blind-to-room.md)
 - [One burst of loss in its handshake made a browser leave a healthy edge](burst-in-a-browsers-handshake.md)
 - [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
-- [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
@@ -63,8 +68,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
+- [Two encoders whose video came after their audio repeated frames across a cut](late-video-repeats-across-a-cut.md)
 - [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
+- [A long break within a group of pictures](long-break-within-a-group.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
@@ -81,10 +88,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
 - [With every origin down, edges work harder than they did sending](outage-costs-more-than-sending.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
+- [A pause inside a stored segment loses the pictures after it](pause-inside-a-stored-segment.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
 - [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
 - [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
 - [A post that was repeated with its key during a cut came twice](repeated-post-numbered-twice.md)
+- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
 - [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [A fleet with 2,000 streams did not recover from saturated cores](saturated-tournament-does-not-recover.md)
@@ -92,6 +101,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A crowd of senders stalled the other origins](senders-crowd-stalls-origins.md)
 - [On a path shaped by a token bucket, a full edge never settled](shaped-path-never-settles.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
+- [A path that narrows behind a short queue sheds viewers who fit](short-queue-sheds-viewers-who-fit.md)
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [`links/snug` fails in some runs](snug-link.md)
 - [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
@@ -113,6 +123,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A sender's break counts as recorded time](a-break-counts-as-recorded.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)
 - [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)
@@ -142,7 +153,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
 - [A session goes to a backup that lacks one of its streams](backup-lacks-a-stream.md)
-- [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
 - [Backups kept a viewer's old address](backups-keep-an-old-address.md)
 - [A session loses its backups for good](backups-lost-for-good.md)
 - [One bad keyframe ends a recording](bad-keyframe-ends-a-recording.md)
@@ -161,6 +171,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender came and went unreported while an origin was silent](brief-sender-has-no-webhook.md)
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
+- [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
 - [The Varnish rules refuse a Bearer token](cache-drops-bearer-tokens.md)
 - [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
 - [The Varnish rules refuse replays while no origin runs](cache-refuses-replays-without-an-origin.md)
@@ -176,6 +187,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Closing a segment races with a playlist](closing-a-segment-races-with-a-playlist.md)
 - [A viewer got no reason when its stream turned to a codec that it lacked](codec-turns.md)
 - [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
+- [A stock hls.js that plays a commentary can stop at a change of sender](commentary-plays-through-a-hole.md)
 - [Two common forms of AAC went on air silent](common-aac-was-silent.md)
 - [A connected sender's long break takes its full time](connected-senders-break-takes-time.md)
 - [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
@@ -190,6 +202,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A cut edge connects a viewer without backups](cut-edge-connects-without-backups.md)
 - [A frame that its sender cut short went out as whole](cut-frame.md)
 - [A packager without a feed ends a live event's replay](cut-off-packager-ends-a-replay.md)
+- [An origin sends a false end for another that it cannot call](cut-origin-ends-anothers-stream.md)
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
 - [A dead idle origin delayed the webhook of an end](dead-idle-origin-delayed-an-end.md)
@@ -209,6 +222,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A drain did not warn that stock viewers would find no seat](drain-counts-movers-seats.md)
 - [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)
 - [A drain cut the sound](drain-cuts-sound.md)
+- [A stock client that joins in a rolling restart loses its session at the next step](drain-does-not-await-a-first-recall.md)
 - [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)
 - [A drain ends the sessions of stock clients that are still connecting](drain-ends-connecting-sessions.md)
 - [`drain` does not warn of the last packager](drain-ignores-packagers.md)
@@ -230,11 +244,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Streams that ended together stayed listed](ended-streams-stayed-listed.md)
 - [A long recording is slow to replay, and loses to a short one](every-request-parses-the-recording.md)
 - [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
+- [A restored backup that expires takes a newer take with it](expired-backup-takes-a-newer-take.md)
 - [Retention sets a replay's numbers back to 0](expired-layer-loses-its-numbers.md)
 - [An export that was sent again brought its old timed messages](export-brings-old-messages.md)
 - [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
 - [An export follows a layer that has stopped](export-follows-a-stopped-layer.md)
+- [An export passes a damaged segment](export-passes-a-damaged-segment.md)
 - [An export takes damage for a live copy](export-passes-over-damage.md)
+- [After an outage, a player whose token has expired says `unauthorized` for good](fallback-looks-without-its-ticket.md)
 - [A session that migrates in a split also gets a line that says `edge-failed`](false-edge-failed-line.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)
 - [The pages gave false reasons and states](false-states-on-the-pages.md)
@@ -247,6 +264,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [feed.py lost RTMP's audio, and never reopened a session](feed-audio-and-lost-sessions.md)
 - [`feed.py` left the air when the balancer was down](feed-ends-with-balancer.md)
 - [A GStreamer session that had waited put old media on air](feed-replays-its-wait.md)
+- [The few viewers that a narrowing has left overfill the path](few-who-are-left-overfill-the-path.md)
 - [The start of an ffmpeg stops the packager](ffmpegs-start-stops-the-packager.md)
 - [A chain or a secret that was cut short replaced the good one](files-cut-short.md)
 - [Filler on a still picture closed the session](filler-closes-session.md)
@@ -254,6 +272,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Firefox connects without checking its backups, and so cannot migrate](firefox-connects-before-it-checks-a-backup.md)
 - [The first entry of a take changes after it was listed](first-entry-of-a-take-changes.md)
 - [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
+- [The test of a connection's memory counted some of its own clients](footprint-test-counted-clients.md)
 - [Frames left out messages that had been confirmed](frames-left-messages-out.md)
 - [Viewers freeze again after a path has narrowed](freezes-after-a-narrowing.md)
 - [Sessions counted as covered that would not have outlived their edge](full-backup-counts-as-cover.md)
@@ -280,6 +299,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge keeps a migrated viewer who is heard, but cannot hear it](heard-viewer-cannot-hear.md)
 - [An edge that began to drain lost a session that was on its way to it](heir-begins-to-drain.md)
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
+- [A brief split ends the stock sessions that have just migrated](heir-enters-a-lapsed-pact.md)
 - [An edge that cannot measure a migrated viewer's link picks the wrong layer](heir-picks-the-wrong-layer.md)
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
@@ -301,6 +321,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The lab passed runs that had not done or measured what was asked](lab-passes-wrongly.md)
 - [A ladder dropped captions](ladder-dropped-captions.md)
 - [A ladder holds three pictures back, which is 3 s for slides](ladder-holds-slides-back.md)
+- [A ladder keeps the old shape when only the aspect ratio changes](ladder-keeps-the-old-aspect-ratio.md)
 - [A ladder kept the size and frame rate of its first pictures](ladder-kept-its-first-format.md)
 - [A ladder's ffmpeg was killed before an intra refresh could finish](ladder-killed-during-a-refresh.md)
 - [A ladder restarted ffmpeg at every keyframe](ladder-restarted-at-every-keyframe.md)
@@ -351,6 +372,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
 - [A few bad links made an edge throw out everyone else](minority-limits-the-edge.md)
 - [A node became ready in a fleet of a much older release](misfit-without-a-greeting.md)
+- [A recording lacks AAC without a warning](missing-aac-is-not-counted.md)
 - [A recording that lacks files is served or exported as if it were whole](missing-files-taken-for-the-truth.md)
 - [A publish link with a mistyped priority key replaced the sender on air](mistyped-priority-key.md)
 - [Nodes of two releases worked together](mixed-releases.md)
@@ -402,6 +424,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One seed of the simulation gave two different runs](one-seed-two-runs.md)
 - [A sender that marks each slice went from one slice to several](one-slice-proves-nothing.md)
 - [One origin's bad uplink made the whole fleet unfed](one-uplink-starves-all.md)
+- [A restart of the only origin loses the peak](only-origin-loses-the-peak.md)
 - [A sender's opening keyframe was thrown away](opening-keyframe-dropped.md)
 - [A full origin closed a whole crowd of senders, though some fitted](origin-closes-too-many.md)
 - [An origin lost frames from 32 senders, with cores idle](origin-collapses.md)
@@ -433,6 +456,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The origin kept the PPS of a frame that it dropped](pps-of-a-dropped-frame.md)
 - [A mistyped key for the priority counted as none](priority-key.md)
 - [Clients dropped a mistyped priority, and replaced the sender on air](priority-lost-in-the-client.md)
+- [A proxy's 404 costs a gateway its standby session](proxy-ends-a-waiting-standby.md)
 - [A proxy's 404 ended the Go clients and the gateway's feeds](proxy-refusal-ends-clients.md)
 - [A public door sent its viewers to closed ones](public-door.md)
 - [The publish page said "Live" while its origin did not hear it](publish-page-unheard.md)
@@ -486,6 +510,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
 - [An only voter trusted its restored disk](restored-voter-admits.md)
 - [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
+- [Retention removes a broadcast's symbolic link](retention-removes-a-symbolic-link.md)
 - [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
 - [Retention destroys a recording that is being restored](retention-spoils-a-restore.md)
 - [Retention waits behind a full disk](retention-waits-behind-a-full-disk.md)
@@ -517,6 +542,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An address from 100.64.0.0/10 counts as public](shared-space-counts-as-public.md)
 - [The publish page sent a small window at half its size](shared-window-at-half-size.md)
 - [A slowed edge sheds twice for one overload](shed-twice.md)
+- [A break of 6 to 10 s changes a growing replay's last entry](short-break-changes-a-growing-replay.md)
 - [A machine that was shut down in good order left the fleet "cut in two"](shutdown-taken-for-a-split.md)
 - [A stream that had signed off paged if its origin stopped before the next scrape](sign-off-dies-with-its-origin.md)
 - [A site's claims were misread](site-claims-misread.md)
@@ -559,6 +585,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One changed bit revoked somebody else at every node](state-files-without-checksums.md)
 - [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
 - [A node without a disk took it that nobody was revoked](stateless-node-knows-no-list.md)
+- [A still picture at a sender's start renumbers a growing replay](still-first-picture-renumbers-a-replay.md)
 - [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
@@ -602,6 +629,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The steps of an upgrade left viewers dark](upgrade-steps.md)
 - [`drain` counted on a standby that could give no picture](useless-standby.md)
 - [Valid streams lost frames at the origin](valid-streams-dropped.md)
+- [The session log calls a vanished viewer `closed`](vanished-viewer-logged-as-closed.md)
 - [Revocations are lost with the voters' disks, though other nodes hold them](voters-lose-their-disks.md)
 - [Voters that were restarted in a row granted no permit](voters-restarted-in-a-row.md)
 - [A VP8 frame that was never sent went unnoticed](vp8-picture-ids.md)

@@ -2,7 +2,7 @@
 
 Ids: none
 
-State: fixed
+State: partly fixed
 
 Found by: a model developer, in `treesim`, while tracing [the slow takeover between twins](late-video-lengthens-a-twins-takeover.md)
 
@@ -15,7 +15,7 @@ At the heal, a viewer on the primary's side heard 0.6 to 1.0 s again, in 3 of 4 
 
 **Cost.** A takeover by a sender whose video is over 0.2 s late skips the excess. The same four runs repeated nothing, and their video froze for 2.5 to 4.1 s, where it was 1.1 to 2.4 s.
 
-**Limits, from reading.** A session's first keyframe has no audio before it, so it shows no lag. And a sender's own lag stands for the other's. If only the other's video is late, this sender's audio trails by more than its pictures, and `trail=` must cover the audio.
+**Limits, from reading.** A session's first keyframe has no audio before it, so it shows no lag. And a sender's own lag stands for the other's. If only the other's video is late, this sender's audio trails by more than its pictures, and `trail=` must cover the audio. No test shows those.
 
 **Test.** `TestTwoEncodersWithLateVideoRepeatNothingAcrossACut` in `treesim`. Without the fix, 11 of its 12 seeds fail. With it, 240 seeds pass.
 

@@ -191,3 +191,16 @@ func TestAnExportFillsALayersPauseThatEndsWithoutAKeyframe(t *testing.T) {
 		t.Errorf("the export has %d of 500 pictures", pictures)
 	}
 }
+
+func TestALastTakeWithoutVideoShowsNoEarlierPicture(t *testing.T) {
+	if testkit.ExpectFailure(t, "came after") {
+		return
+	}
+	dir, whole := recorded(t, trackOf(1, 0, 0, 7), trackOf(1, media.Audio, 0, 7), trackOf(2, media.Audio, 8, 14))
+	var decoder hlstest.Decoder
+	for _, entry := range whole.Playlist(0, true).Entries {
+		if decoder.Play(t, testkit.Must(ReadFile(dir, game, entry.Name))); entry.Discontinuity {
+			break
+		}
+	}
+}
