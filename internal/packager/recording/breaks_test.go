@@ -2,6 +2,8 @@ package recording
 
 import (
 	"bytes"
+	"iter"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -41,14 +43,22 @@ func recorded(t *testing.T, tracks ...[]*media.Frame) (dir string, _ *Recording)
 func decodedPictures(t *testing.T, recording *Recording) int {
 	t.Helper()
 	var decoder hlstest.Decoder
-	tracks, segments, err := recording.layOut(hls.Opus)
-	testkit.Must(0, err)
-	for _, s := range segments {
-		if s.track == 0 {
-			decoder.Play(t, testkit.Must(recording.readSegment(tracks[0], s.stored)))
-		}
+	for _, data := range exportedVideo(recording) {
+		decoder.Play(t, data)
 	}
 	return len(decoder.Frames)
+}
+
+func exportedVideo(recording *Recording) iter.Seq2[stored, []byte] {
+	tracks, segments, err := recording.layOut(hls.Opus)
+	testkit.Must(0, err)
+	return func(yield func(stored, []byte) bool) {
+		for _, s := range segments {
+			if s.track == 0 && !yield(s.stored, testkit.Must(recording.readSegment(tracks[0], s.stored))) {
+				return
+			}
+		}
+	}
 }
 
 // picturesInReplay counts those of the lowest layer, without stills.
@@ -135,6 +145,38 @@ func TestAnExportStaysWithItsLayerAcrossALongBreakWithinAGroup(t *testing.T) {
 	_, whole := recorded(t, standingStill(6.35, 12, trackOf(1, 0, 0, 20), trackOf(1, 1, 0, 20), trackOf(1, media.Audio, 0, 20)))
 	if got := decodedPictures(t, whole); got != 200 {
 		t.Errorf("the export has %d of 200 pictures", got)
+	}
+}
+
+// Each layer stops and returns at its own time, within its group or at its end.
+func TestAnExportHasEveryDecodablePictureHoweverLayersCrossALongBreak(t *testing.T) {
+	t.Parallel()
+	type pause struct{ from, until float64 }
+	pauses := []pause{{5.95, 19.95}, {6.35, 19.95}, {4.35, 19.95}, {6.35, 25.95}, {5.95, 25.95}}
+	for _, low := range pauses {
+		for _, top := range pauses {
+			layer := func(track media.TrackID, p pause) []*media.Frame {
+				return standingStill(p.from, p.until-p.from, trackOf(1, track, 0, 31.95-p.until+p.from))
+			}
+			_, whole := recorded(t, layer(0, low), layer(1, top), trackOf(1, media.Audio, 0, 6), trackOf(1, media.Audio, 20, 32))
+			last, other := top, low // only the layer that the export had last can go on without a keyframe
+			if low.from > top.from {
+				last, other = low, top
+			}
+			want := int(math.Round(10 * (last.from + 32 - min(last.until, other.until+1.95-math.Mod(other.from, 2)))))
+			var run hlstest.Decoder // pictures keep their numbers when they are delayed, so only those of one run are in order
+			got := 0
+			for s, data := range exportedVideo(whole) {
+				if s.independent {
+					run = hlstest.Decoder{}
+				}
+				run.Play(t, data)
+				got += len(hlstest.Samples(t, data))
+			}
+			if got != want {
+				t.Errorf("with the pauses %v and %v, the export has %d of %d pictures", low, top, got, want)
+			}
+		}
 	}
 }
 

@@ -133,7 +133,10 @@ func (r *Recording) OnDisk() (rest *Recording, missing []string) {
 func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments []exported, err error) {
 	var last stored // of the video so far
 	picks := []func(take) []stored{func(t take) []stored {
-		pictures := decodableAfter(last, t.bestPictures())
+		for layer, segments := range t.segments[:media.MaxLayers] {
+			t.segments[layer] = decodableAfter(last, segments)
+		}
+		pictures := t.bestPictures()
 		if len(pictures) > 0 {
 			last = pictures[len(pictures)-1]
 		}
@@ -176,13 +179,13 @@ func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments [
 	return tracks, segments, nil
 }
 
-// decodableAfter leaves out a take's pictures before its first keyframe, unless the last segment before the break has their references.
+// decodableAfter leaves out a layer's pictures before its first keyframe in a take, unless the last segment before the break has their references.
 func decodableAfter(last stored, pictures []stored) []stored {
 	layer, _, _ := strings.Cut(last.name, "-")
-	for len(pictures) > 0 && !pictures[0].independent && (!pictures[0].follows(last) || !strings.HasPrefix(pictures[0].name, layer)) {
-		pictures = pictures[1:]
+	if len(pictures) > 0 && pictures[0].follows(last) && strings.HasPrefix(pictures[0].name, layer) {
+		return pictures
 	}
-	return pictures
+	return fromFirstKeyframe(pictures)
 }
 
 // MissingAAC returns by how much the stored AAC is shorter than the Opus.

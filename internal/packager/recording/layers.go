@@ -14,11 +14,29 @@ import (
 func (t *take) bestPictures() (best []stored) {
 	layers := slices.Clone(t.segments[:media.MaxLayers])
 	slices.SortStableFunc(layers, func(a, b []stored) int { return cmp.Compare(bytesPerTick(b), bytesPerTick(a)) })
+	firstKeyframe := media.Position(math.MaxInt64)
+	for _, layer := range layers {
+		if rest := fromFirstKeyframe(layer); len(rest) > 0 {
+			firstKeyframe = min(firstKeyframe, rest[0].start)
+		}
+	}
+	for i, layer := range layers { // pictures that continue the take before cannot follow another layer's
+		if len(layer) > 0 && layer[0].start > firstKeyframe {
+			layers[i] = fromFirstKeyframe(layer)
+		}
+	}
 	best = layers[0]
 	for _, layer := range layers[1:] {
 		best = fillPauses(best, layer)
 	}
 	return best
+}
+
+func fromFirstKeyframe(segments []stored) []stored {
+	for len(segments) > 0 && !segments[0].independent {
+		segments = segments[1:]
+	}
+	return segments
 }
 
 // bytesPerTick leaves out the time in which the layer had stopped.
