@@ -46,6 +46,8 @@ The frames that came late after an outage were not traced. Nor was one refusal a
 At c6a0413a, with the checker also counting sessions that are covered in the interim, 27013 had no finding, and 27019 kept its peak.
 Twenty rolling restarts of three nodes, with about 2,250 viewers, lost no session and logged no false end. Before the fixes they had one of each. One viewer was told `full` for want of processor time, on a busy machine.
 
+At ea74a3f7, the fresh seeds 69000 to 69003 had no finding, with 1,076 viewers and 3.9 million frames. Only fixes to `export` have followed.
+
 ## The headline
 
 `spillway-lab run tidewater --viewers 3750` alternated with f187c207, three times on one idle Zen 3 guest and five times on another. Every run kept every promise, and refused nobody. Times are p99s in ms.

@@ -34,6 +34,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [An audience of under 50 overfills a path that is not stated](small-audience-overfills-its-path.md)
+- [Sound that stops in its first segment renumbers a growing replay](sound-stops-in-its-first-segment.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
@@ -249,6 +250,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An export that was sent again brought its old timed messages](export-brings-old-messages.md)
 - [An export excuses missing files before a change of sender](export-excuses-a-hole-before-a-new-sender.md)
 - [An export follows a layer that has stopped](export-follows-a-stopped-layer.md)
+- [`export` passes a damaged initialisation section](export-passes-a-damaged-init.md)
 - [An export passes a damaged segment](export-passes-a-damaged-segment.md)
 - [An export takes damage for a live copy](export-passes-over-damage.md)
 - [After an outage, a player whose token has expired says `unauthorized` for good](fallback-looks-without-its-ticket.md)

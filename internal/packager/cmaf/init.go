@@ -69,9 +69,12 @@ func newInit(codec codecs.Codec) (init *Init, err error) {
 		return nil, fmt.Errorf("the codec %T is not one that is packaged", codec)
 	}
 	init.Data, err = Header(init)
-	init.Name = fmt.Sprintf("init-%.8x.mp4", sha256.Sum256(init.Data))
+	init.Name = NameOfInit(init.Data)
 	return init, err
 }
+
+// NameOfInit returns the Name of the Init that has this Data.
+func NameOfInit(data []byte) string { return fmt.Sprintf("init-%.8x.mp4", sha256.Sum256(data)) }
 
 // ParseInit reads the Data of an Init.
 func ParseInit(data []byte) (*Init, error) {

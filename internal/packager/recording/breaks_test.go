@@ -2,12 +2,15 @@ package recording
 
 import (
 	"bytes"
+	"cmp"
+	"io"
 	"iter"
 	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -243,6 +246,34 @@ func TestALastTakeWithoutVideoShowsNoEarlierPicture(t *testing.T) {
 	for _, entry := range whole.Playlist(0, true).Entries {
 		if decoder.Play(t, testkit.Must(ReadFile(dir, game, entry.Name))); entry.Discontinuity {
 			break
+		}
+	}
+}
+
+func TestAGrowingReplayChangesNoEntryIfTheSoundStopsInItsFirstSegment(t *testing.T) {
+	if testkit.ExpectFailure(t, "the listed silence-.* has changed") {
+		return
+	}
+	dir, first := t.TempDir(), ""
+	f := testkit.Must(openFolder(dir, game, noSync))
+	for _, s := range packaged(trackOf(1, 0, 0, 30), trackOf(1, media.Audio, 0, 0.5), trackOf(1, media.Audio, 20, 30)) {
+		testkit.Must(0, f.store(s))
+		if listed := testkit.Must(Read(dir, game)).Playlist(hls.Opus, false).Entries; len(listed) > 0 {
+			if first = cmp.Or(first, listed[0].Name); first != listed[0].Name {
+				t.Fatalf("the listed %s has changed", first)
+			}
+		}
+	}
+}
+
+func TestAnExportNamesADamagedInitialisationSection(t *testing.T) {
+	dir, whole := recorded(t, trackOf(1, 0, 0, 4))
+	path := filepath.Join(folderOf(dir, game), whole.segments(0)[0].init)
+	good := testkit.Must(os.ReadFile(path))
+	for i := range good {
+		testkit.Must(0, os.WriteFile(path, slices.Replace(slices.Clone(good), i, i+1, good[i]^1), 0o600))
+		if err := whole.Export(t.Context(), io.Discard, hls.Opus); err == nil || !strings.Contains(err.Error(), path) {
+			t.Fatalf("a change of byte %d gives the error %v", i, err)
 		}
 	}
 }

@@ -164,7 +164,7 @@ func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments [
 				continue
 			}
 			init, err := r.readInit(s.stored)
-			if err != nil {
+			if err := cmp.Or(err, r.checkInit(s.init)); err != nil {
 				return nil, nil, err
 			}
 			if seen[s.init] = true; largest == nil || init.Width*init.Height > largest.Width*largest.Height {
@@ -177,6 +177,16 @@ func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments [
 	}
 	slices.SortStableFunc(segments, func(a, b exported) int { return cmp.Compare(a.at, b.at) })
 	return tracks, segments, nil
+}
+
+// checkInit compares an initialisation section with the hash in its name.
+func (r *Recording) checkInit(name string) error {
+	path := filepath.Join(r.folder, name)
+	data, err := os.ReadFile(path)
+	if err == nil && cmaf.NameOfInit(data) != name {
+		return fmt.Errorf("%s is damaged: its bytes do not match its name", path)
+	}
+	return err
 }
 
 // decodableAfter leaves out a layer's pictures before its first keyframe in a take, unless the last segment before the break has their references.
