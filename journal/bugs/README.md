@@ -75,6 +75,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A long break within a group of pictures](long-break-within-a-group.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
+- [A recording lacks AAC without a warning](missing-aac-is-not-counted.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
 - [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
@@ -107,6 +108,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`links/snug` fails in some runs](snug-link.md)
 - [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
 - [Frames that an outage had held up were taken for live](stale-frames-taken-for-live.md)
+- [A still picture at a sender's start renumbers a growing replay](still-first-picture-renumbers-a-replay.md)
 - [A damaged packet that reads as an SPS stops the video](stray-sps-stops-video.md)
 - [A backup wins the succession of a session that it has just forgotten](succession-won-for-a-forgotten-session.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
@@ -374,7 +376,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
 - [A few bad links made an edge throw out everyone else](minority-limits-the-edge.md)
 - [A node became ready in a fleet of a much older release](misfit-without-a-greeting.md)
-- [A recording lacks AAC without a warning](missing-aac-is-not-counted.md)
 - [A recording that lacks files is served or exported as if it were whole](missing-files-taken-for-the-truth.md)
 - [A publish link with a mistyped priority key replaced the sender on air](mistyped-priority-key.md)
 - [Nodes of two releases worked together](mixed-releases.md)
@@ -587,7 +588,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One changed bit revoked somebody else at every node](state-files-without-checksums.md)
 - [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
 - [A node without a disk took it that nobody was revoked](stateless-node-knows-no-list.md)
-- [A still picture at a sender's start renumbers a growing replay](still-first-picture-renumbers-a-replay.md)
 - [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)

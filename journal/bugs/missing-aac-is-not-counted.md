@@ -1,7 +1,7 @@
 # A recording lacks AAC without a warning
 
 Ids: shelf-12, of 7c3d1276
-State: fixed
+State: partly fixed
 Found by: a model tester of the operator's tools
 
 **How it showed.** The packager's ffmpeg could not be started again, and 6 s of 46 s had AAC. No counter rose, and `export --audio aac` said nothing.
@@ -13,3 +13,5 @@ Found by: a model tester of the operator's tools
 **Cost.** An ffmpeg that is over 10 s late raises the alert even if it then catches up.
 
 **Tests.** `TestAudioOfWhichFFmpegMakesNoAACCountsAsLost` and `TestARecordingKnowsHowMuchOfItsAudioHasNoAAC`.
+
+**What is left** (close-5, of 7ea1b3e9, by a model tester of fixes). A hole of up to 4 s, as when ffmpeg hangs and is replaced, is stored as silence, so `export` does not report it. Four hangs gave 10 s of silence in 31. No fix was tried, and no test shows it.

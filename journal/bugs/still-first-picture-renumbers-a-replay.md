@@ -1,7 +1,7 @@
 # A still picture at a sender's start renumbers a growing replay
 
 Ids: shelf-7, of 7c3d1276
-State: fixed
+State: partly fixed
 Found by: a model tester of the operator's tools
 
 **How it showed.** A new sender's video began before its audio, and paused within its first segment. Silence was later put before five listed audio entries, and hls.js stopped. f187c207 did not show it.
@@ -13,3 +13,6 @@ Found by: a model tester of the operator's tools
 **Cost.** The audio of such a take waits for the video, or for the sender to leave.
 
 **Test.** `TestAGrowingReplayChangesNoEntryWhenASendersFirstPictureStandsStill`.
+
+**What is left** (close-4, of 7ea1b3e9, by a model tester of fixes). The replay still changes if another layer goes on meanwhile, or if the take follows a long break of the same sender. No fix was tried.
+`TestAGrowingReplayChangesNoEntryIfTheFirstOfTwoLayersPausesAtOnce` is expected to fail.

@@ -2,7 +2,6 @@ package recording
 
 import (
 	"bytes"
-	"cmp"
 	"io"
 	"iter"
 	"math"
@@ -254,16 +253,14 @@ func TestAGrowingReplayChangesNoEntryIfTheSoundStopsInItsFirstSegment(t *testing
 	if testkit.ExpectFailure(t, "the listed silence-.* has changed") {
 		return
 	}
-	dir, first := t.TempDir(), ""
-	f := testkit.Must(openFolder(dir, game, noSync))
-	for _, s := range packaged(trackOf(1, 0, 0, 30), trackOf(1, media.Audio, 0, 0.5), trackOf(1, media.Audio, 20, 30)) {
-		testkit.Must(0, f.store(s))
-		if listed := testkit.Must(Read(dir, game)).Playlist(hls.Opus, false).Entries; len(listed) > 0 {
-			if first = cmp.Or(first, listed[0].Name); first != listed[0].Name {
-				t.Fatalf("the listed %s has changed", first)
-			}
-		}
+	watchGrow(t, time.Time{}, trackOf(1, 0, 0, 50), trackOf(1, media.Audio, 0, 0.5), trackOf(1, media.Audio, 20, 50))
+}
+
+func TestAGrowingReplayChangesNoEntryIfTheFirstOfTwoLayersPausesAtOnce(t *testing.T) {
+	if testkit.ExpectFailure(t, "the listed .* has changed") {
+		return
 	}
+	watchGrow(t, time.Time{}, trackOf(1, 1, 0, 0.5), trackOf(1, 1, 14, 50), trackOf(1, 0, 0.3, 50), trackOf(1, media.Audio, 0.3, 50))
 }
 
 func TestAnExportNamesADamagedInitialisationSection(t *testing.T) {
