@@ -36,7 +36,7 @@ var knownIssues = map[string]knownIssue{
 	"a-flood-at-an-empty-edge":         {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
 	"a-flood-is-not-always-carried":    {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 281, 1500},
 	"a-flood-is-refused-early":         {"flood-bits", `refused with room to spare`, 10, 50},
-	"a-swamped-door-freezes-a-viewer":  {"handshake-rush", `a gap over 1s`, 166, 1500},
+	"a-swamped-door-freezes-a-viewer":  {"handshake-rush", `a gap over 1s`, 1349, 1500},
 	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
 	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "(full|measuring)"|failover as "measuring"`, 655, 5000},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},

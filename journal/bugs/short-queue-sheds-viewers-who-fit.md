@@ -33,3 +33,5 @@ It leaves them that share of their charge, up to 1.15 times it (`leastForLowest`
 **Tests.** `TestANarrowingSeldomShedsViewersWhoseSmallPacketsFit` in `sim`. `TestKnownIssues/a-short-queue-sheds-viewers-who-fit` and `raised-layers-overfill-a-narrowed-path` are expected to fail.
 
 **Review.** A model reviewer who did not write the change checked the expected failure, which now searches 1,000 seeds in place of 30. Its schedule and verdict are the same, and f187c207 did not have it.
+
+At 7ea1b3e9, a model tester's one narrowing to 14 Mbit/s left 14 of 60 viewers without video, although their lowest layers probably fitted. That was not traced.
