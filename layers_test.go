@@ -1,10 +1,9 @@
-// Package spillway_test pins the direction of dependencies that docs/architecture.md describes.
+// Package spillway_test pins the direction of dependencies that docs/contributing/architecture.md describes.
 package spillway_test
 
 import (
 	"go/parser"
 	"go/token"
-	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -94,25 +93,16 @@ func TestStateMachinesDoNoIO(t *testing.T) {
 
 // eachImport visits the imports of every file but tests, for all platforms.
 func eachImport(t *testing.T, visit func(file, imported string)) {
-	err := filepath.WalkDir(".", func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return err
-		case entry.IsDir() && (entry.Name() == "node_modules" || entry.Name() == ".git"):
-			return filepath.SkipDir
-		case filepath.Ext(path) != ".go" || strings.HasSuffix(path, "_test.go"):
-			return nil
+	for _, path := range filesUnder(t, ".", ".go") {
+		if strings.HasSuffix(path, "_test.go") {
+			continue
 		}
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ImportsOnly)
 		if err != nil {
-			return err
+			t.Fatal(err)
 		}
 		for _, spec := range file.Imports {
 			visit(path, strings.Trim(spec.Path.Value, `"`))
 		}
-		return nil
-	})
-	if err != nil {
-		t.Fatal(err)
 	}
 }

@@ -1,9 +1,9 @@
 # Journal
 
 Each file records one design decision: the problem, every option that was tried with its numbers, and the wrong guesses.
-A file describes the code as it was at the time, so a later decision may have replaced it. The [manual](../README.md#manual) describes today's product.
+A file describes the code as it was at the time, so a later decision may have replaced it. The [manual](../docs/README.md) describes today's product.
 
-[bugs/](bugs/README.md) has a file for each bug, fixed or open.
+[bugs/](bugs/README.md) has a file for each bug, fixed or open. [releases-to-0.7.1.md](releases-to-0.7.1.md) has every change of the earlier releases.
 
 ## Frames and senders
 

@@ -7,7 +7,7 @@ change of protocol took every viewer's video for 17 to 29 s, and the manual pres
 
 ## The design
 
-[docs/compatibility.md](../docs/compatibility.md) has the rules. These were the choices. The rejected ones were reasoned about, and not built.
+[docs/compatibility.md](../docs/contributing/compatibility.md) has the rules. These were the choices. The rejected ones were reasoned about, and not built.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

@@ -211,7 +211,7 @@ same 100 ms, and with fixed parts one runs out while the other has time left. Th
 | 8 shards, nothing pinned | 38%; 914 ms | 35%; 202 ms | 31%; 334 ms |
 | **4 shards, nothing pinned** | 76%; 89 ms | 65%; 94 ms | 48%; 96 ms |
 
-All are overloaded, on purpose; [machines.md](../docs/machines.md#how-many-viewers) has the loads that pass. More shards cost more, since a shard with time to spare makes more and smaller sends.
+All are overloaded, on purpose; [machines.md](../docs/contributing/machines.md#how-many-viewers) has the loads that pass. More shards cost more, since a shard with time to spare makes more and smaller sends.
 An unpinned lab that was nicer by 5 kept 98.6 to 99.9% of 4,200 clean, but lagged by 404 to 889 ms, and one such machine voids a run. 1f4a3a2 has that design for the workers, and 4340ac9 removes it.
 Five or six workers in place of eight made no difference that six runs each could show. The runs in machines.md are those, a third with each number.
 

@@ -2,7 +2,7 @@
 
 The lab's clients share their transport and their assumptions with the server. So `e2e/audit` was written from the promises
 and the manual alone, on stock `pion/webrtc`; the server's code was read only to explain a failure.
-[docs/promises.md](../docs/promises.md) lists what it checks. The public surface (state file, `argv`, signals, tokens,
+[docs/promises.md](../docs/start/promises.md) lists what it checks. The public surface (state file, `argv`, signals, tokens,
 refusals, first choices, seats, environment, admin pages) passed at the first try. The media did not.
 
 ## Faults found, and fixed
@@ -80,7 +80,7 @@ Each was read against the promise behind it, apart from the work that had change
 
 ## Following the manual
 
-The README, [operating.md](../docs/operating.md) and [encoders.md](../docs/encoders.md) were followed from a fresh clone and
+The README, [operating.md](../docs/run/fleet.md) and [encoders.md](../docs/publish/encoders.md) were followed from a fresh clone and
 from a release archive, on one machine: the demo, one node with ffmpeg and GStreamer, and three nodes with HTTPS through a
 rotation of the secret, a kill and a drain. The systemd unit and the image were not run.
 

@@ -1,6 +1,6 @@
 # The figures of 0.7.0, run by run
 
-[Performance](../docs/performance.md) has the summary and the commands. The code is that of bc1e8d34, but for the origin's runs, which were made shortly before, on c781873c.
+[Performance](../docs/reference/performance.md) has the summary and the commands. The code is that of bc1e8d34, but for the origin's runs, which were made shortly before, on c781873c.
 
 ## The headline
 

@@ -103,7 +103,7 @@ So the pass at 160,000 marks no limit of capacity, and another run of that size 
 |---|---|
 | P5, two | [A backup had restarted during the join](bugs/backup-restarts-during-a-join.md) |
 | P5, one | Not traced |
-| P6, eight freezes of 4.1 to 5.4 s | After a second death these were served [in the interim](../docs/backups.md#restarts), where no loss is repaired |
+| P6, eight freezes of 4.1 to 5.4 s | After a second death these were served [in the interim](../docs/contributing/backups.md#restarts), where no loss is repaired |
 | P6, two of 3.3 and 5.9 s | In the loss burst, on an edge whose host stole 34%. Not traced |
 
 The machines of the failing edges passed 86,000 to 132,000 packets a second, and their tunnels dropped up to 86,000 packets each. With 260,000 viewers the worst dropped 10,000.

@@ -3,7 +3,7 @@
 **Problem.** Production trucks send SRT or RTMP with AAC. The only way in was `feed.py`, which checks no stream key, always re-encodes (2.1 cores for 1080p60), drops the second audio track,
 and took 970 ms from camera to screen by RTMP and 1,500 ms by SRT, against 280 ms by WHIP. The aims were under 30 ms added to untouched video and Opus, under 100 ms with AAC, and under 10% of a core for 1080p60 at 8 Mbit/s.
 
-**Result.** From camera to screen took 320 ms by RTMP and 470 ms by SRT, in one run each, though without the B-frames that `feed.py` was given. [The manual](../docs/ingest.md#delay-and-cost) has the added delays.
+**Result.** From camera to screen took 320 ms by RTMP and 470 ms by SRT, in one run each, though without the B-frames that `feed.py` was given. [The manual](../docs/publish/rtmp-and-srt.md#delay-and-cost) has the added delays.
 At first SRT at 30 frames a second missed its aim (42 ms), and processor time met its aim only for RTMP with Opus. [A second look](#a-second-look) mended most of that.
 
 ## Decisions

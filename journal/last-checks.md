@@ -34,7 +34,7 @@ We ran those three again at 7c3d1276, and traced them.
 |---|---|
 | 27013, the lost session | [A drain did not wait for a restarted backup](bugs/drain-does-not-await-a-first-recall.md). Fixed |
 | 27013, `closed` | [A drain hid the viewer's silence](bugs/vanished-viewer-logged-as-closed.md). Fixed |
-| 27014, the gaps | The only backup was cut from the only origin, which is its feed and its arbiter. It took the sessions over 0.8 s after the heal. That is [a stated limit](../docs/backups.md#limits) |
+| 27014, the gaps | The only backup was cut from the only origin, which is its feed and its arbiter. It took the sessions over 0.8 s after the heal. That is [a stated limit](../docs/contributing/backups.md#limits) |
 | 27019, the stock viewers | [A drain does not outwait a cut](bugs/drain-does-not-outwait-a-cut.md). Open |
 | 27019, the Go viewers, gaps and refusals | No edge could take a viewer for 7 s, so `draining` was true. The Go viewers who seemed lost for good had left before the heal |
 | 27019, the peak | [Only the origin had it](bugs/only-origin-loses-the-peak.md). Fixed |

@@ -2,7 +2,7 @@
 
 **Problem.** P5 held only for clients that ask again. A plain WHEP page had no video for good once its edge died. For our own clients, every failover was a whole new join on the survivors.
 
-**State.** It is on by default. [The manual](../docs/migration.md) says what it does. [session-ownership.md](session-ownership.md) and [arbiters.md](arbiters.md) have the protocol, [returning-sessions.md](returning-sessions.md) rolling restarts,
+**State.** It is on by default. [The manual](../docs/watch/migration.md) says what it does. [session-ownership.md](session-ownership.md) and [arbiters.md](arbiters.md) have the protocol, [returning-sessions.md](returning-sessions.md) rolling restarts,
 [backup-cost.md](backup-cost.md) the cost, and [exact-hand-over.md](exact-hand-over.md) drains. The first three sections below describe the first version, which was off by default.
 
 ## How a client is moved

@@ -119,8 +119,8 @@ The whole set was not run again after the fixes above.
 
 | Scripts | Result | Reason |
 |---|---|---|
-| A sender ignores requests and has groups of 10 s, and an edge dies | A gap of 9 s, as in the last release | A [documented limit](../docs/promises.md#senders) |
-| Two old ffmpeg recipes | They fail, as in the last release | [The manual](../docs/encoders.md) has replaced both recipes |
+| A sender ignores requests and has groups of 10 s, and an edge dies | A gap of 9 s, as in the last release | A [documented limit](../docs/start/promises.md#senders) |
+| Two old ffmpeg recipes | They fail, as in the last release | [The manual](../docs/publish/encoders.md) has replaced both recipes |
 | A publisher's retries while all origins are down | It cannot run, and did not pass in the last release | It reads the metric of viewers' refusals. It passes with that of senders' |
 | Two for `feed.py` | They cannot run | `spillway ingest` has replaced that program |
 | Two for haproxy | They cannot run | The shipped configuration now lists separate doors. Both pass with the last release's configuration |

@@ -65,6 +65,6 @@ hls.js reads the index once, and a commentary can become playable a few seconds 
 
 ## Measurements
 
-[docs/hls.md](../docs/hls.md#figures) has the figures.
+[docs/hls.md](../docs/watch/hls.md#figures) has the figures.
 
 With Varnish's default queue of 20 requests, 133 of 10,000 viewers had their connections dropped: each new part wakes all viewers at once. With a long queue, 8 cores shared by the crowd and the cache still did not carry 10,000 viewers, who make 100,000 requests a second. 32 cores did.

@@ -2,7 +2,7 @@
 
 **Problem.** The kernel's sends are about half of what a viewer costs. Into a device that discards, an `AF_PACKET` transmit ring took 1.7 µs for a
 train of 29 packets where `sendmmsg` took 4.2, though nobody had checked that its packets arrive. It needs `CAP_NET_RAW`, passes by routing and the firewall, and
-would have to find its next hop by itself. So it had to save a fifth of an edge's whole cost on [the stand-in card](../docs/benchmark.md#the-stand-in-card).
+would have to find its next hop by itself. So it had to save a fifth of an edge's whole cost on [the stand-in card](../docs/contributing/benchmark.md#the-stand-in-card).
 
 ## Tried
 

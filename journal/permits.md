@@ -15,7 +15,7 @@ Any one child could give an origin the right to ask, and an origin guessed from 
 ## The design
 
 `origin/permit` has two invariants. A request is open until the sender answers an ICE check that was sent behind it, and the next leaves 2.05 s after that.
-Connections that may share an encoder are asked only under a permit from a majority of a fixed list of voters. [The architecture](../docs/architecture.md#keyframe-requests) has the steps.
+Connections that may share an encoder are asked only under a permit from a majority of a fixed list of voters. [The architecture](../docs/contributing/architecture.md#keyframe-requests) has the steps.
 
 A voter's whole state is one record for each session: "I bar the others for this long", with a rising number. A ballot is a record of 33 s, and a receipt replaces it with one of 2.05 s.
 So messages may be lost, repeated or reordered, and voters can copy each other's records.

@@ -7,7 +7,7 @@ A minimum of zero would be quickest, but libwebrtc then shows frames as they com
 ## The rule
 
 The edge knows how late each frame leaves, counted from the sender, and feedback says how long each train took. The delay covers the worst of the last 5 to 10 s,
-decoding, and one repair. [docs/delay.md](../docs/delay.md) has the table.
+decoding, and one repair. [docs/delay.md](../docs/watch/delay.md) has the table.
 
 The hard part is that **a rise is itself a pause.** The lab's player counts it as frozen time, and so does the edge's rig, which plays a fixed 200 ms beside it.
 Frozen time of 100 links each, over 20 to 45 s, with ticks from 10 to 70 ms:
@@ -37,7 +37,7 @@ A track without RTX must repair byte for byte, so its history keeps the delay th
 
 ## In browsers
 
-[docs/delay.md](../docs/delay.md#figures) has the present figures. 0f49a61, by the same tool in Chromium:
+[docs/delay.md](../docs/watch/delay.md#figures) has the present figures. 0f49a61, by the same tool in Chromium:
 
 | Link | Video | Audio | Frozen |
 |---|---|---|---|

@@ -53,7 +53,7 @@ Each change's own gain, as the share of a Zen 3 core for 40 edges (2.6 Gbit/s), 
 
 I had expected more of the hold. At this load it gains about three points, which is within the noise, and costs 2 ms. It was not measured by itself near the limit, where it is longer, and may not be worth keeping.
 
-At 7 Gbit/s on Zen 5, the kernel's sends took 38% of the core, the tree 15%, sealing 12% and copying 6%. A core of Zen 3 feeds 10.5 to 12.8 Gbit/s, and [docs/performance.md](../docs/performance.md#relays-and-origins) has the rest.
+At 7 Gbit/s on Zen 5, the kernel's sends took 38% of the core, the tree 15%, sealing 12% and copying 6%. A core of Zen 3 feeds 10.5 to 12.8 Gbit/s, and [docs/performance.md](../docs/reference/performance.md#relays-and-origins) has the rest.
 That is half of Zen 5's roofline. Sends are seldom full, since 10 ms of a child's feed is little more than one of them, and on loopback each also wakes a receiver.
 
 ## Overload

@@ -7,7 +7,7 @@ So did one whose `Retry-After` kept them away long after there was room. Migrati
 
 ## A reason does not keep P5
 
-The clock now stands still only while the viewer has a true refusal **and** the record shows that no healthy edge has room for its lowest layers. [The manual](../docs/lab.md#exceptions-to-p5) has the rule.
+The clock now stands still only while the viewer has a true refusal **and** the record shows that no healthy edge has room for its lowest layers. [The manual](../docs/contributing/lab.md#exceptions-to-p5) has the rule.
 
 | Option | Result |
 |---|---|

@@ -1,7 +1,7 @@
 # The whole event, with each audience on its edge's machine
 
 **Problem.** [The earlier runs](scale.md) stopped at 129,000 thin viewers, because every packet crossed a tunnel that passes 90,000 a second. The goal was 400,000 of the mix
-on 130 machines, 400,000 thin viewers with moves across machines, and 1,000 nodes. Only the last was reached. [docs/scale.md](../docs/scale.md) has the passes; this is every run.
+on 130 machines, 400,000 thin viewers with moves across machines, and 1,000 nodes. Only the last was reached. [docs/scale.md](../docs/reference/scale.md) has the passes; this is every run.
 
 The guests had 8 cores of Zen 5 on shared hosts. No machine was left out. Shards were sized by a speed measured before each run, with a cap.
 

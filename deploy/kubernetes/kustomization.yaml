@@ -1,4 +1,4 @@
-# A fleet on Kubernetes. docs/kubernetes.md has the steps, and says what has been tested.
+# A fleet on Kubernetes. docs/start/kubernetes.md has the steps, and says what has been tested.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: spillway

@@ -55,7 +55,7 @@ if (process.env.BEHIND_FIREWALL) {
   test('media comes through the manual\'s TURN server, with a password that expires', async (t) => {
     const directory = scratch();
     execFileSync(installed('openssl'), 'req -x509 -newkey rsa:2048 -nodes -subj /CN=turn -out fullchain.pem -keyout privkey.pem'.split(' '), { cwd: directory, stdio: 'ignore' });
-    const [recipe] = /^turnserver (.*\\\n)*.*/m.exec(readFileSync(`${ROOT}/docs/operating.md`, 'utf8')) ?? [];
+    const [recipe] = /^turnserver (.*\\\n)*.*/m.exec(readFileSync(`${ROOT}/docs/watch/firewalls.md`, 'utf8')) ?? [];
     const local = `--listening-ip ${TURN} --relay-ip ${TURN} --relay-threads 1 --log-file stdout --pidfile pid --db db`;
     serve(t, ['sh', '-c', `cd ${directory} && exec ${recipe} ${local}`], { SPILLWAY_TURN_SECRET: TURN_SECRET });
     const page = await watch(t, { SPILLWAY_MEDIA: `${MEDIA}:5004`, SPILLWAY_TURN: `turns:${TURN}:443?transport=tcp`, SPILLWAY_TURN_SECRET: TURN_SECRET });

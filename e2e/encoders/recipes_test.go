@@ -24,14 +24,14 @@ import (
 
 const webrtcbin = "./webrtcbin.py"
 
-// documented returns the text in docs/encoders.md that a pattern's group finds.
-func documented(pattern string) string {
-	return regexp.MustCompile(`(?s)` + pattern).FindStringSubmatch(string(testkit.Must(os.ReadFile("../../docs/encoders.md"))))[1]
+// documented returns the text that a pattern's group finds in a page of docs/publish.
+func documented(page, pattern string) string {
+	return regexp.MustCompile(`(?s)` + pattern).FindStringSubmatch(string(testkit.Must(os.ReadFile("../../docs/publish/" + page))))[1]
 }
 
 // recipe returns one run of the manual's ffmpeg command, with a small picture. An output, if given, replaces the command's own.
 func recipe(output string, variables ...string) *exec.Cmd {
-	command := strings.ReplaceAll(documented(`\nuntil (ffmpeg .*?)\ndo `), "1280x720", "320x180")
+	command := strings.ReplaceAll(documented("encoders.md", `\nuntil (ffmpeg .*?)\ndo `), "1280x720", "320x180")
 	if output != "" {
 		encoding, _, _ := strings.Cut(command, "-f whip")
 		command = encoding + output
@@ -82,7 +82,7 @@ func TestCtrlCEndsTheLoopAroundFFmpeg(t *testing.T) {
 	terminal := exec.Command("/usr/bin/python3", "-c", `import pty; pty.spawn(["bash", "--norc", "-i"])`)
 	terminal.Env = append(os.Environ(), "HISTFILE=", "TOKEN="+fleet.PublishToken, "URL="+endpoint(t, door(), "whip"))
 	keys := testkit.Must(terminal.StdinPipe())
-	command := strings.ReplaceAll(documented("```sh\n([^`]*until ffmpeg .*?)```"), "1280x720", "320x180")
+	command := strings.ReplaceAll(documented("encoders.md", "```sh\n([^`]*until ffmpeg .*?)```"), "1280x720", "320x180")
 	fmt.Fprintf(keys, "{ %s}; exit\n", command)
 	running := publish(t, terminal)
 	fmt.Fprint(keys, "\x03exit\n")
@@ -95,7 +95,7 @@ func TestOneFFmpegKeepsItsBackupGoingWhileItsPrimaryHangs(t *testing.T) {
 	t.Parallel()
 	front := uplink(t)
 	hung := proxy(t, front.URL(), func(r *http.Request) bool { return r.Method == http.MethodDelete })
-	publish(t, recipe(documented("\n(-map 0:v .*?)\n```"),
+	publish(t, recipe(documented("standby.md", "\n(-map 0:v .*?)\n```"),
 		"PRIMARY="+endpoint(t, hung.URL, "whip")+"?priority=2", "BACKUP="+endpoint(t, door(), "whip")+"?priority=1"))
 	awaitSenders(t, signal.OnAir, signal.StandingBy)
 	viewer := join(t)
@@ -121,7 +121,7 @@ func twoUplinks(t *testing.T) ([]*link.Front, *httptest.Server) {
 func TestAnOutputOfOneFFmpegPlaysOnceItIsOpenedAgain(t *testing.T) {
 	t.Parallel()
 	fronts, changing := twoUplinks(t)
-	publish(t, recipe(documented("\n(-map 0:v .*?)\n```"),
+	publish(t, recipe(documented("standby.md", "\n(-map 0:v .*?)\n```"),
 		"PRIMARY="+endpoint(t, changing.URL, "whip")+"?priority=2", "BACKUP="+endpoint(t, door(), "whip")+"-other"))
 	viewer := join(t)
 	fronts[0].Close()
@@ -147,7 +147,7 @@ func refusing(t *testing.T, first int32) (*httptest.Server, *atomic.Int32) {
 func TestAnOutputOfOneFFmpegThatIsRefusedAtFirstPlaysOnceItIsGranted(t *testing.T) {
 	t.Parallel()
 	waiting, offers := refusing(t, 2)
-	publish(t, recipe(documented("\n(-map 0:v .*?)\n```"),
+	publish(t, recipe(documented("standby.md", "\n(-map 0:v .*?)\n```"),
 		"PRIMARY="+endpoint(t, waiting.URL, "whip")+"?priority=2", "BACKUP="+endpoint(t, door(), "whip")+"-other"))
 	wantRising(t, watch(t, join(t)))
 	if got := offers.Load(); got != 3 {

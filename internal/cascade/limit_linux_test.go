@@ -42,7 +42,7 @@ const (
 )
 
 // BenchmarkRelayLimit runs a relay in a process of its own, and has it feed more and more real edges over loopback. It reports
-// the most media that reached clean edges: those that got every frame, intact and in time. docs/performance.md has the command.
+// the most media that reached clean edges: those that got every frame, intact and in time. docs/reference/performance.md has the command.
 func BenchmarkRelayLimit(b *testing.B) {
 	debug.SetGCPercent(400)
 	if *relayOf != "" {

@@ -3,7 +3,7 @@ package edge
 import "spillway.example/spillway/internal/rtc/gcm"
 
 // DefaultSeats returns the seats of an edge that is given no number of them. A shard has as many as one core carries of a 6.5 Mbit/s mix
-// with room for a quarter more (docs/performance.md). That depends on vector encryption, and on whether the network card segments the sends.
+// with room for a quarter more (docs/reference/performance.md). That depends on vector encryption, and on whether the network card segments the sends.
 func DefaultSeats(shards int, unsegmented bool) int {
 	switch vectorized := gcm.Vectorized(); {
 	case vectorized && !unsegmented:

@@ -50,7 +50,7 @@ func withDefaultTrail(play func(*world)) func(*world) {
 	}
 }
 
-// allowingTheTrail lets each gap be longer by the trail that a takeover skips, as docs/promises.md does.
+// allowingTheTrail lets each gap be longer by the trail that a takeover skips, as docs/start/promises.md does.
 func allowingTheTrail(play func(*world)) func(*world) {
 	return withDefaultTrail(func(w *world) {
 		w.skipped = signal.Trail{}.OrDefault()

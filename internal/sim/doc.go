@@ -5,5 +5,5 @@
 //
 // A run is one process, inside a testing/synctest bubble. It is built with a few lines of Go's runtime changed
 // (package virtual), so that goroutines run one at a time in a fixed order, and a seed gives the same run every time.
-// docs/architecture.md has the commands.
+// docs/contributing/architecture.md has the commands.
 package sim

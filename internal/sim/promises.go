@@ -12,7 +12,7 @@ import (
 	"spillway.example/spillway/internal/edge/overload"
 )
 
-// The promises' limits (docs/promises.md). P1 to P3 are checked as frames and requests arrive.
+// The promises' limits (docs/start/promises.md). P1 to P3 are checked as frames and requests arrive.
 const (
 	startWithin  = 3 * time.Second // P4
 	resumeWithin = 5 * time.Second // P5

@@ -65,7 +65,7 @@ func (w *world) checkQueues() {
 	})
 }
 
-// declaredJoins returns how many viewers a second each edge must admit while others are queued (docs/operating.md).
+// declaredJoins returns how many viewers a second each edge must admit while others are queued (docs/run/capacity.md).
 func (l layout) declaredJoins() float64 {
 	perMbit, perPacket := 0.5, 0.0015
 	if l.doors > 0 {

@@ -25,6 +25,6 @@ Found by: the simulation's `narrows-deep` and `narrows-briefly`
 
 **Cost.** Fewer viewers of a narrowed path have a higher layer.
 
-**What remains** is a stated limit of [the promises](../../docs/promises.md). If a path narrows within about 0.1 s of a keyframe, its queue is full before any feedback comes, and a few viewers freeze for over 3 s. Those are the three seeds.
+**What remains** is a stated limit of [the promises](../../docs/start/promises.md). If a path narrows within about 0.1 s of a keyframe, its queue is full before any feedback comes, and a few viewers freeze for over 3 s. Those are the three seeds.
 
 **Tests.** `overload/narrowing_test.go`, `TestALoweredViewerKeepsTheKeyframeThatLowersItHoweverLate`, and the two schedules.

@@ -88,7 +88,7 @@ func (f Fleet) statedPackets() float64 {
 	return float64(f.EdgePackets) / float64(f.EdgePath.Packets)
 }
 
-// declaredJoins returns how many viewers a second an edge's path must admit while others are queued, or zero if it has no limit (docs/operating.md).
+// declaredJoins returns how many viewers a second an edge's path must admit while others are queued, or zero if it has no limit (docs/run/capacity.md).
 func (f Fleet) declaredJoins() (joins float64) {
 	perMbit, perPacket := 0.5, 0.0015
 	if f.Doors > 0 {

@@ -7,7 +7,7 @@ import (
 )
 
 // GoldenAdvice ends the message of a test that finds a format changed.
-const GoldenAdvice = "The previous release could not share a fleet with this one: see docs/compatibility.md. " +
+const GoldenAdvice = "The previous release could not share a fleet with this one: see docs/contributing/compatibility.md. " +
 	"If no release has had the old format, record the new one by running this test with SPILLWAY_TEST_RECORD=1."
 
 // Golden returns the recorded lines of a format between nodes. With SPILLWAY_TEST_RECORD=1, it records the present ones first.

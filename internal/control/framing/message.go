@@ -6,7 +6,7 @@
 //	group   = length field*
 //
 // A tag is a byte, and everything else is made of varints. A reader skips items whose tag it does not
-// know, and fields at the end of a group. docs/compatibility.md has the rules for a change.
+// know, and fields at the end of a group. docs/contributing/compatibility.md has the rules for a change.
 package framing
 
 import (

@@ -1,5 +1,5 @@
 // Package protocol lets adjacent releases share a fleet. It numbers the meanings of what nodes say
-// to each other, and decides which one a node writes. docs/compatibility.md has the rules for a change.
+// to each other, and decides which one a node writes. docs/contributing/compatibility.md has the rules for a change.
 package protocol
 
 import (

@@ -88,7 +88,7 @@ func (f Fleet) writeTakeovers(w io.Writer) {
 	trailing := slices.DeleteFunc(slices.Clone(f.Senders), func(s Sender) bool { return s.State != signal.StandingBy || s.Trail < leastShown })
 	for _, s := range trailing[:min(len(trailing), mostNamed)] {
 		fmt.Fprintf(w, "\nTakeover, %s/%s: the standby at %s may trail by %.1f s, so the video will freeze that much longer when it takes over. "+
-			"To shorten that, measure its trail and give it as trail= (docs/encoders.md).\n", s.Broadcast, s.Stream, s.Origin, s.Trail/1000)
+			"To shorten that, measure its trail and give it as trail= (docs/publish/standby.md).\n", s.Broadcast, s.Stream, s.Origin, s.Trail/1000)
 	}
 	if more := len(trailing) - mostNamed; more > 0 {
 		fmt.Fprintf(w, "\nThe same goes for %d more standbys; --json has their trails.\n", more)

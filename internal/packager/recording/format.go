@@ -1,7 +1,7 @@
 // Package recording keeps a packager's segments on disk, reads them back, and exports them as one MP4.
 //
 // A stream's folder, DIR/BROADCAST/STREAM, holds its segments and one playlist for each rendition. A playlist
-// is plain HLS, with a comment before each segment that holds what HLS has no tag for. docs/recording.md describes the format.
+// is plain HLS, with a comment before each segment that holds what HLS has no tag for. docs/watch/recording.md describes the format.
 package recording
 
 import (
