@@ -13,6 +13,7 @@ import (
 
 	"spillway.example/spillway/internal/base/hugepages"
 	"spillway.example/spillway/internal/node"
+	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/internal/ops/logqueue"
 )
 
@@ -28,7 +29,19 @@ type nodeCommand struct {
 	secretFlag
 }
 
-// webhookDir returns the same directory at every start of one origin. The secret's file and the receiver tell one user's fleets apart.
+// stateHome returns where nodes without --state-dir keep their state. A user without a home has no such place.
+func (c *nodeCommand) stateHome(log *slog.Logger) string {
+	base, err := os.UserConfigDir()
+	if err == nil {
+		return filepath.Join(base, "spillway", "nodes")
+	}
+	if c.StateDir == "" {
+		log.Warn("the node keeps nothing across a restart; give it --state-dir", "error", err)
+	}
+	return ""
+}
+
+// webhookDir returns the directory in which release 0.7.1 kept an origin's webhooks.
 func (c *nodeCommand) webhookDir(name string) (string, error) {
 	base, err := os.UserConfigDir()
 	fleet := sha256.Sum256([]byte(c.SecretFile + "\n" + c.Webhook))
@@ -45,7 +58,9 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger, lines *logqueue
 	started := make(chan error, 1)
 	go func() {
 		var err error
-		running, err = node.Machine{DroppedLogLines: lines.Dropped, WebhookDir: c.webhookDir}.Start(c.Config, ring, log)
+		running, err = node.Machine{
+			DroppedLogLines: lines.Dropped, StateHome: c.stateHome(log), NewFleet: os.Getenv(launch.NewFleetVariable) != "", WebhookDir: c.webhookDir,
+		}.Start(c.Config, ring, log)
 		started <- err
 	}()
 	select {

@@ -86,7 +86,8 @@ type upCommand struct {
 func (c *upCommand) Run(ctx context.Context, log logFlags) error {
 	ctx, stop := untilHangUp(ctx)
 	defer stop()
-	fleet, err := c.start(ctx, log, launch.Config{Doors: c.Doors, RevokedFile: c.RevokedFile, StateDir: c.StateDir, SessionLog: c.SessionLog, Webhook: c.Webhook, Public: c.Public, LANMedia: c.LANMedia})
+	lasts := c.SecretFile != "" || os.Getenv(secretVariable) != "" // its tokens outlive it, so its revocations must too
+	fleet, err := c.start(ctx, log, launch.Config{KeepState: lasts, Doors: c.Doors, RevokedFile: c.RevokedFile, StateDir: c.StateDir, SessionLog: c.SessionLog, Webhook: c.Webhook, Public: c.Public, LANMedia: c.LANMedia})
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,9 @@ spec:
     spec:
       nodeSelector: {spillway-role: origin}
       containers: [{name: spillway, args: [node, --role=origin, --no-door]}]
+  volumeClaimTemplates:
+    - metadata: {name: state}
+      spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
 ---
 apiVersion: v1
 kind: Service

@@ -22,6 +22,7 @@ spec:
             - {name: SPILLWAY_ADMIN, value: "[$(SPILLWAY_ADVERTISE)]:8081"}
             - {name: SPILLWAY_SECRET_FILE, value: /etc/spillway/cluster.key}
             - {name: SPILLWAY_REVOKED_FILE, value: /etc/spillway/revoked.txt}
+            - {name: SPILLWAY_STATE_DIR, value: /var/lib/spillway}
           ports:
             - {name: admin, containerPort: 8081}
             - {name: gossip, containerPort: 7946}
@@ -35,5 +36,8 @@ spec:
           # A limit on the processor would pause the node ten times a second, so it has none.
           resources: {requests: {cpu: "1", memory: 1Gi}}
           securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
-          volumeMounts: [{name: secrets, mountPath: /etc/spillway, readOnly: true}]
-      volumes: [{name: secrets, secret: {secretName: spillway, defaultMode: 0440}}]
+          volumeMounts: [{name: secrets, mountPath: /etc/spillway, readOnly: true}, {name: state, mountPath: /var/lib/spillway}]
+      volumes:
+        - {name: secrets, secret: {secretName: spillway, defaultMode: 0440}}
+        # This outlasts a crash or a reboot, and a new pod copies from the others. The origins' claims take its place.
+        - {name: state, emptyDir: {}}

@@ -44,12 +44,6 @@ func (n *Node) startCollecting() error {
 	return nil
 }
 
-func (n *Node) runUntilClosed(run func(context.Context)) {
-	ctx, cancel := context.WithCancel(context.Background())
-	n.onClose(cancel)
-	go run(ctx)
-}
-
 // broadcasts takes the node's own counts, the largest audience first.
 func (s series) broadcasts(all []audience.Counts, isEdge bool) {
 	const viewersHelp = `Viewers whom this edge serves. The broadcast "(other)" has those of all but the largest 500.`

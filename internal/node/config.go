@@ -50,7 +50,7 @@ type Config struct {
 	TURN         []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
 	TURNSecret   string   `name:"turn-secret" help:"The TURN servers' shared secret. Clients then get passwords that expire, for each server that has none in --turn."`
 
-	StateDir   string `placeholder:"DIR" help:"Keep revocations from the admin API, and webhooks that are yet to be sent, in this directory. Each node needs its own."`
+	StateDir   string `placeholder:"DIR" help:"Keep revocations, timed messages and unsent webhooks in this directory. Each node needs its own (default: one under ~/.config/spillway/nodes)."`
 	Webhook    string `placeholder:"URL" help:"Have an origin POST here when a stream starts, ends or is taken over. Give every origin the same."`
 	SessionLog string `placeholder:"FILE" help:"Have an edge append one JSON line for each viewer's session that ends. Give - for standard output."`
 

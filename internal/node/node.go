@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -69,7 +70,8 @@ type Node struct {
 	remoteLoads remoteLoads
 
 	failed  chan error
-	closers []func() // run last first
+	closers []func()       // run last first
+	writers sync.WaitGroup // all that may write to the state directory
 }
 
 // Start opens the node's ports and starts its roles. It does not wait for the fleet.
@@ -83,7 +85,11 @@ type Machine struct {
 	Gossip memberlist.Transport // on the same machine
 	// DroppedLogLines, if set, counts the lines for which the log had no room.
 	DroppedLogLines func() uint64
-	// WebhookDir, if set, returns where the origin of that name keeps its webhooks when it has no state directory.
+	// StateHome, if set, is where a node without --state-dir finds or makes its state directory.
+	StateHome string
+	// NewFleet says that no node of the fleet ran before this one's directory was made, so none has anything that it lacks.
+	NewFleet bool
+	// WebhookDir, if set, returns where release 0.7.1 kept the webhooks of an origin of that name without --state-dir.
 	WebhookDir func(name string) (string, error)
 	// Election is left zero, except by simulations.
 	Election election.Timing
@@ -118,7 +124,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 		}
 	}
 	n.log.Info("started", "version", n.self.Version, "encryption", gcm.Implementation(), "roles", plan.roles, "door", n.self.URL,
-		"admin", plan.admin, "gossip", n.fleet.Addr(), "announce", plan.announce)
+		"admin", plan.admin, "gossip", n.fleet.Addr(), "announce", plan.announce, "state", plan.StateDir)
 	return n, nil
 }
 

@@ -1,47 +1,13 @@
 package node
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strconv"
-	"syscall"
-	"time"
 
-	"spillway.example/spillway/internal/base/statefile"
 	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/status"
 )
-
-// statePath returns the path of a file in the state directory, or "" if the node has none.
-func (p *plan) statePath(name string) string {
-	if p.StateDir == "" {
-		return ""
-	}
-	return filepath.Join(p.StateDir, name)
-}
-
-// lockState makes the state directory this node's own. Two nodes in one would overwrite what the other has confirmed.
-func (n *Node) lockState() error {
-	if n.plan.StateDir == "" {
-		return nil
-	}
-	if err := statefile.MakeDirectory(n.plan.StateDir); err != nil {
-		return fmt.Errorf("--state-dir: %w", err)
-	}
-	lock, err := os.Open(n.plan.StateDir) // which also works on a disk that is read-only
-	if err != nil {
-		return fmt.Errorf("--state-dir: %w", err)
-	}
-	n.onClose(func() { lock.Close() })
-	if errors.Is(syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) {
-		return fmt.Errorf("--state-dir: another node is using %s; give each its own", n.plan.StateDir)
-	}
-	return nil
-}
 
 func (n *Node) openRevocations() error {
 	store, err := revocation.Open(n.plan.statePath("revocations.json"))
@@ -54,26 +20,14 @@ func (n *Node) openRevocations() error {
 	}
 	n.revocations = revocation.New(revocation.Config{
 		Peers: n.peers(), Store: store, Roll: roll, Voters: n.fleet.Voters, Joined: n.fleet.Joined, Changed: n.endRevokedSessions,
-		File: n.plan.revocations, Rumour: n.fleet.Revocations(),
+		File: n.plan.revocations, Rumour: n.fleet.Revocations(), NewFleet: n.machine.NewFleet,
 	})
 	return nil
 }
 
 func (n *Node) followRevocations() error {
 	n.runUntilClosed(n.revocations.Run)
-	ctx, cancel := context.WithCancel(context.Background())
-	kept := make(chan struct{})
-	go func() {
-		defer close(kept)
-		n.revocations.KeepRoll(ctx)
-	}()
-	n.onClose(func() {
-		cancel()
-		select {
-		case <-kept:
-		case <-time.After(time.Second): // the disk may hang
-		}
-	})
+	n.runUntilClosed(n.revocations.KeepRoll)
 	return nil
 }
 

@@ -80,9 +80,6 @@ func TestANodeDoesNotStartOnStateThatItCannotTrust(t *testing.T) {
 	const released = `{"version":1,"state":{"entries":[{"key":"eve","holder":"Eve","stamp":1799418000000}]}}`
 	config := localConfig("all", "origin")
 	config.StateDir = t.TempDir()
-	t.Cleanup(func() { // Close does not wait for a slow write to end
-		testkit.Eventually(t, time.Minute, "the directory is removed", func() bool { return os.RemoveAll(config.StateDir) == nil })
-	})
 	start := func(content string) (*Node, error) {
 		testkit.Must(0, os.WriteFile(filepath.Join(config.StateDir, "revocations.json"), []byte(content), 0o600))
 		return Start(config, testkit.Must(secret.Parse(secret.Generate())), slog.New(slog.DiscardHandler))

@@ -1,5 +1,5 @@
 // Package statefile keeps a value in a JSON file, which a kill or a power cut leaves either as it was or wholly new.
-// A checksum shows any later damage.
+// A Log does the same for each of a series of values. Checksums show any later damage.
 package statefile
 
 import (
@@ -58,18 +58,33 @@ func (f File[T]) Save(value T) error {
 	if err != nil {
 		return err
 	}
-	draft, err := os.OpenFile(f.Path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	text, err := json.Marshal(content{f.Version, new(checksum(state)), state})
 	if err != nil {
 		return err
 	}
-	defer os.Remove(draft.Name())
-	if err := errors.Join(json.NewEncoder(draft).Encode(content{f.Version, new(checksum(state)), state}), draft.Sync(), draft.Close()); err != nil {
+	return replace(f.Path, append(text, '\n'))
+}
+
+// replace returns once a file has the text on disk. Until then a power cut leaves it as it was.
+func replace(path string, text []byte) error {
+	draft := path + ".new"
+	defer os.Remove(draft)
+	if err := write(draft, os.O_CREATE|os.O_TRUNC, text); err != nil {
 		return err
 	}
-	if err := os.Rename(draft.Name(), f.Path); err != nil {
+	if err := os.Rename(draft, path); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(f.Path))
+	return syncDirectory(filepath.Dir(path))
+}
+
+func write(path string, flags int, text []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|flags, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // MakeDirectory makes one for state files, unless it is there.

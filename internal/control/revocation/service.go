@@ -50,13 +50,14 @@ type page struct {
 // Config is what a Service needs of its node.
 type Config struct {
 	peers.Peers
-	Store   *Store
-	Roll    *Roll
-	Voters  func() fleet.Voters
-	Joined  func() bool        // as fleet.Fleet.Joined
-	Changed func()             // ends the sessions of those who are now revoked
-	File    *token.Revocations // the node's --revoked-file, or nil
-	Rumour  *fleet.Rumour      // that the fleet has a list
+	Store    *Store
+	Roll     *Roll
+	Voters   func() fleet.Voters
+	Joined   func() bool        // as fleet.Fleet.Joined
+	Changed  func()             // ends the sessions of those who are now revoked
+	File     *token.Revocations // the node's --revoked-file, or nil
+	Rumour   *fleet.Rumour      // that the fleet has a list
+	NewFleet bool               // no node can have entries from before this one's start
 }
 
 // Service keeps a node's Store in step with the voters'. It implements token.SharedRevocations.
@@ -97,7 +98,7 @@ func (s *Service) nextPage(_ context.Context, q query) (page, error) {
 			s.newcomers.add(q.Caller, fleet.ForgetAfter) // before it reads, so that a change either is in its pages or finds it here
 		}
 	}
-	next := page{Next: q.From, CaughtUp: s.caughtUp.Load(), Durable: s.durable(), Obeys: true, Collecting: time.Since(s.started) < collectTime || len(s.ahead.names()) > 0}
+	next := page{Next: q.From, CaughtUp: s.caughtUp.Load(), Durable: s.durable(), Obeys: true, Collecting: !s.config.NewFleet && time.Since(s.started) < collectTime || len(s.ahead.names()) > 0}
 	if changes, digest := s.list.version(); q.Digest == digest {
 		next.Next.After = changes
 		s.ahead.remove(q.Caller)
@@ -153,12 +154,14 @@ func (s *Service) Doubt() error {
 // Run catches up, and then follows the voters until the context ends.
 func (s *Service) Run(ctx context.Context) {
 	unsaved := make(chan struct{}, 1)
+	var saver sync.WaitGroup
+	defer saver.Wait()
 	defer close(unsaved)
-	go func() { // a disk that hangs must not keep the node from learning of revocations
+	saver.Go(func() { // a disk that hangs must not keep the node from learning of revocations
 		for range unsaved {
 			_ = s.save() // Problem tells of a failure, and the next round tries again
 		}
-	}()
+	})
 	for {
 		pause := followInterval
 		if !s.caughtUp.Load() && s.nothingToCatchUpOn() {

@@ -11,6 +11,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -140,6 +141,17 @@ func (r *Ring) Keys(purpose Purpose) [][]byte {
 		keys[i] = slices.Clone(secrets[i][purpose][:])
 	}
 	return keys
+}
+
+// Marks identify the fleet without giving a secret away. Two rings have one in common if they share a secret or a file.
+func (r *Ring) Marks() (marks []string) {
+	for _, keys := range *r.secrets.Load() {
+		marks = append(marks, keys.name())
+	}
+	if path, err := filepath.Abs(r.path); r.path != "" && err == nil {
+		marks = append(marks, path)
+	}
+	return marks
 }
 
 // PSKName names the key with which this node dials a link.

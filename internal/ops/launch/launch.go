@@ -32,6 +32,8 @@ const (
 	StopSignal = syscall.SIGUSR1
 	// ChildVariable is in the environment of a fleet's nodes. Any other node ignores StopSignal, since it would end sessions that could live on.
 	ChildVariable = "STARTED_BY_SPILLWAY"
+	// NewFleetVariable is in that of a node's first process, if the fleet has new state directories. The node need not then wait for others to bring it older state.
+	NewFleetVariable = "NEW_FLEET_OF_SPILLWAY"
 )
 
 // Config describes a fleet. Its nodes are named origin-1, relay-1, edge-1 and so on.
@@ -41,6 +43,7 @@ type Config struct {
 	Doors                  int // nodes that are only front doors. If there are any, the edges have none
 	Packagers              int
 	StateDir               string // an absolute path; each node keeps its state in a directory of its own name in it
+	KeepState              bool   // without a StateDir, nodes use their default directories, in place of new ones that Close removes
 	SessionLog, Webhook    string // as for a node
 	Record                 string // an absolute path; each packager records to a directory of its own name in it
 	Seats                  int    // per edge; 0 is the edge's default
@@ -102,6 +105,14 @@ func (f *Fleet) plan(config Config) error {
 	if err := f.provideSecret(config); err != nil {
 		return err
 	}
+	isNew := config.StateDir == "" && !config.KeepState
+	if isNew {
+		directory, err := os.MkdirTemp("", "spillway-state-*")
+		if err != nil {
+			return err
+		}
+		config.StateDir, f.cleanUps = directory, append(f.cleanUps, func() { os.RemoveAll(directory) })
+	}
 	var seeds []string
 	for _, tier := range []struct {
 		role  string
@@ -113,6 +124,7 @@ func (f *Fleet) plan(config Config) error {
 				return err
 			}
 			node := newNode(tier.role, i+1, ports, config.Log)
+			node.newFleet = isNew
 			if own := config.Names[tier.role]; i < len(own) {
 				node.Name = own[i]
 			}

@@ -35,9 +35,10 @@ type Node struct {
 	Nice   int            `json:"-"` // runs the process under nice(1) with this adjustment
 	Log    io.Writer      `json:"-"`
 
-	current sync.Mutex // guards the fields below
-	cmd     *exec.Cmd
-	exited  chan struct{}
+	current  sync.Mutex // guards the fields below
+	cmd      *exec.Cmd
+	exited   chan struct{}
+	newFleet bool // its next process is the first in a fleet with new state directories
 }
 
 func newNode(role string, number int, ports block, log io.Writer) *Node {
@@ -77,6 +78,9 @@ func (n *Node) Start() error {
 	cmd.Stderr = n.Log
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool { return strings.HasPrefix(entry, "SPILLWAY_") })
 	cmd.Env = append(cmd.Env, ChildVariable+"=1")
+	if n.newFleet {
+		cmd.Env, n.newFleet = append(cmd.Env, NewFleetVariable+"=1"), false
+	}
 	started, exited := make(chan error), make(chan struct{})
 	go func() {
 		defer close(exited)

@@ -1,0 +1,108 @@
+package statefile
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Log is a file of JSON values, one a line behind its checksum. The first is the version of the others' format.
+// Only one goroutine may use it at a time.
+type Log struct {
+	path       string
+	version    int
+	directory  os.FileInfo // from which it was read
+	size       int
+	appendable bool
+}
+
+// OpenLog returns a Log's values, of which there are none without a file. It leaves out a last line that a power cut has torn.
+func OpenLog(path string, version int) (_ *Log, values []json.RawMessage, err error) {
+	l := &Log{path: path, version: version}
+	if l.directory, err = os.Stat(filepath.Dir(path)); err != nil {
+		return nil, nil, err
+	}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, nil, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	for line := range bytes.Lines(text) {
+		_, value, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
+		if bytes.Equal(line, lineOf(value)) {
+			values, l.size = append(values, value), l.size+len(line)
+		} else if len(values) < 2 || l.size+len(line) < len(text) || !torn(line) { // Replace writes two lines, and tears neither
+			return nil, nil, fmt.Errorf("%s is damaged: line %d does not match its checksum", path, len(values)+1)
+		}
+	}
+	var stored int
+	if len(values) < 2 || json.Unmarshal(values[0], &stored) != nil {
+		return nil, nil, fmt.Errorf("%s is damaged: it lacks its first lines", path)
+	} else if stored > version {
+		return nil, nil, fmt.Errorf("%s has format %d, and this release reads up to %d", path, stored, version)
+	}
+	l.appendable = l.size == len(text)
+	return l, values[1:], nil
+}
+
+func lineOf(value []byte) []byte {
+	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(value), value)
+}
+
+// torn reports whether a line lacks its end, or has blocks that were never written.
+func torn(line []byte) bool { return line[len(line)-1] != '\n' || bytes.IndexByte(line, 0) >= 0 }
+
+// Size returns the file's length in bytes.
+func (l *Log) Size() int { return l.size }
+
+// Appendable reports whether the file is there and ends in a whole line. Otherwise the next write must be a Replace.
+func (l *Log) Appendable() bool {
+	info, err := os.Stat(l.path)
+	return l.appendable && err == nil && info.Size() == int64(l.size)
+}
+
+// Append returns once one more value is on disk.
+func (l *Log) Append(value any) error {
+	return l.put(value, func(line []byte) error {
+		l.size += len(line)
+		return write(l.path, os.O_APPEND, line)
+	})
+}
+
+// Replace returns once the value is on disk in place of all others.
+func (l *Log) Replace(value any) error {
+	return l.put(value, func(line []byte) error {
+		text := append(lineOf(fmt.Append(nil, l.version)), line...)
+		l.size = len(text)
+		return replace(l.path, text)
+	})
+}
+
+var errOtherDirectory = errors.New("the state directory has been unmounted or replaced; put it back, or restart the node")
+
+// put fails if the value has not gone where the next start will look, as under a bare mount point.
+func (l *Log) put(value any, store func(line []byte) error) error {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	if l.appendable = false; !l.inPlace() {
+		return errOtherDirectory
+	}
+	if err = store(lineOf(text)); err == nil && !l.inPlace() {
+		return errOtherDirectory
+	}
+	l.appendable = err == nil
+	return err
+}
+
+func (l *Log) inPlace() bool {
+	directory, err := os.Stat(filepath.Dir(l.path))
+	return err == nil && os.SameFile(directory, l.directory)
+}
