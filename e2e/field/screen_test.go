@@ -100,7 +100,7 @@ func (v *screen) show(frame client.Frame) {
 		v.stage.Errorf("%s showed %+v: %v", frame.Stream, truth, err)
 	case p.Key && !hasSets:
 		v.stage.Errorf("keyframe %+v came without parameter sets", truth)
-	case !p.Key && (before == nil || p.Reference != last.Frame || p.Layer != last.Layer || p.Publication != last.Publication):
+	case !p.Key && (before == nil || !p.Follows(last.Truth)):
 		v.stage.Errorf("delta %+v followed %+v", truth, last.Truth)
 	case before != nil && (p.Frame <= last.Frame || int32(p.timestamp-last.timestamp) <= 0):
 		v.stage.Errorf("frame %d, stamped %d, followed %d, stamped %d", p.Frame, p.timestamp, last.Frame, last.timestamp)

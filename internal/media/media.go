@@ -69,8 +69,12 @@ type Frame struct {
 	Codec    Codec
 	Position Position
 	// Key marks a frame that needs no earlier one. Audio frames are all keys.
-	// Any other frame depends on the frame before it on its track.
+	// Any other frame may refer to all those of its group that come before it and are not disposable.
 	Key bool
+	// Disposable marks a delta frame that a viewer can do without: every other frame decodes to the same picture,
+	// and it carries no message, caption or other data. Only the origin sets it, once it has proved that from the
+	// frame's own bytes. False means "not proved", so a node that does not know the mark loses nothing but a saving.
+	Disposable bool
 	// Preamble marks a keyframe whose first payload holds only parameter sets.
 	Preamble bool
 	// Width and Height are set on video keyframes.

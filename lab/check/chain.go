@@ -26,14 +26,14 @@ func (c *chain) accept(t synth.Truth, err error) (kind record.FlawKind, detail s
 		return record.Repeat, "it had been delivered already"
 	case c.begun && t.Frame < c.last.Frame:
 		return record.Reorder, fmt.Sprintf("it came after frame %d", c.last.Frame)
-	case !t.Key && !t.Audio && !c.holds(t):
-		return record.BrokenChain, fmt.Sprintf("it depends on frame %d of layer %d, which was not the frame before it", t.Reference, t.Layer)
+	case !t.Key && !t.Audio && (!c.begun || !t.Follows(c.last)):
+		return record.BrokenChain, fmt.Sprintf("it depends on frame %d of layer %d, which the decoder does not hold", t.Reference, t.Layer)
 	}
 	c.last, c.begun = t, true
 	return "", ""
 }
 
-// holds reports whether the last frame is the one that t depends on.
-func (c *chain) holds(t synth.Truth) bool {
-	return c.begun && t.Reference == c.last.Frame && t.Layer == c.last.Layer && t.Publication == c.last.Publication
+// assumeReference takes the frame that t refers to for delivered. The order of frames is still judged by the last one seen.
+func (c *chain) assumeReference(t synth.Truth) {
+	c.last.Reference, c.last.Disposable, c.last.Layer, c.last.Publication = t.Reference, true, t.Layer, t.Publication
 }

@@ -143,7 +143,7 @@ func (v *Viewer) finishWireFrame(w *wire, flaw flawFunc) {
 		return
 	}
 	if w.unchained = false; unchained && begun {
-		truth.Reference, w.chain.last.Layer, w.chain.last.Publication = w.chain.last.Frame, truth.Layer, truth.Publication
+		w.chain.assumeReference(truth)
 	}
 	if kind, detail := w.chain.accept(truth, err); kind != "" {
 		flaw(kind, truth.Frame, detail)

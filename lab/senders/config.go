@@ -21,6 +21,8 @@ type Config struct {
 	Layers    []Layer   `yaml:"layers"`               // in the order in which they are offered and sent
 	Audio     link.Rate `yaml:"audio,omitempty"`
 	Slices    int       `yaml:"slices,omitempty"` // per frame; default 1
+	// Disposable is the share of a layer's bytes in frames that no other refers to, which every second frame then is. A browser's temporal layers have 0.3.
+	Disposable float64 `yaml:"disposable,omitempty"`
 
 	// DefaultTrail leaves trail= out of its URLs, as a stock encoder does. Otherwise it states trail=0.
 	DefaultTrail bool `yaml:"default_trail,omitempty"`
@@ -109,6 +111,7 @@ func (c Config) Validate() error {
 	err := cmp.Or(
 		within("frame_rate", c.FrameRate, 0.1, 240),
 		within("the number of layers", len(c.Layers), 1, media.MaxLayers),
+		within("disposable", c.Disposable, 0, 0.5),
 		within("audio", c.Audio, 0, 400*link.Kbit),
 		within("packet_size", c.PacketSize, 200, 1500),
 		within("keyframes.every", c.Keyframes.Every, time.Millisecond, 24*time.Hour),

@@ -19,13 +19,14 @@ type encoder struct {
 	random *rand.Rand
 	coded  func(stream string, height int, units [][]byte)
 
-	frame    uint32        // the next one's number
-	keyAt    time.Duration // the first frame captured from then on is a keyframe
-	period   int64         // the keyframe period in which the last frame lay
-	setsSent bool
-	stopped  bool
-	still    bool
-	sceneAt  time.Duration
+	frame      uint32        // the next one's number
+	keyAt      time.Duration // the first frame captured from then on is a keyframe
+	period     int64         // the keyframe period in which the last frame lay
+	setsSent   bool
+	stopped    bool
+	still      bool
+	disposable bool // the last frame was
+	sceneAt    time.Duration
 }
 
 const never = time.Duration(math.MaxInt64)
@@ -59,15 +60,17 @@ func (e *encoder) captured() time.Duration {
 
 func (e *encoder) due() time.Duration { return e.captured() + e.layer.Late }
 
-// skip lets the next frame go uncoded. The one after it refers to the last that was coded.
+// skip lets the next frame go uncoded. The one after it refers to the last reference that was coded.
 func (e *encoder) skip() { e.frame++ }
 
 // encode returns the next frame's RTP payloads, which are good until the next call.
 func (e *encoder) encode(publication uint16, sent time.Time) ([][]byte, synth.Truth) {
 	shot := synth.Shot{Frame: e.frame, Publication: publication, Key: e.nextIsKey(), Sent: sent}
-	mean, keyMean := e.config.frameBytes(e.layer)
+	shot.Disposable = e.config.Disposable > 0 && !shot.Key && !e.disposable
+	e.disposable = shot.Disposable
+	mean := e.config.deltaBytes(e.layer, shot.Disposable)
 	if shot.Key {
-		mean = keyMean
+		_, mean = e.config.frameBytes(e.layer)
 	} else if e.still {
 		mean = min(mean, leastFrameBytes)
 	}

@@ -83,6 +83,24 @@ func TestLayersKeepTheirRatesAndDifferInSize(t *testing.T) {
 	}
 }
 
+func TestDisposableFramesHaveTheirShareOfTheBytes(t *testing.T) {
+	for _, e := range encodersOf(t, parse(t, "disposable: 0.3, layers: [{rate: 300kbit}, {rate: 2Mbit}]")) {
+		var all, disposable int
+		var last synth.Truth
+		for _, f := range encodeUntil(t, e, 20*time.Second) {
+			if f.Disposable != (f.Frame%2 == 1) || !f.Key && !f.Follows(last) {
+				t.Fatalf("%+v follows %+v", f.Truth, last)
+			}
+			if all, last = all+f.Length, f.Truth; f.Disposable {
+				disposable += f.Length
+			}
+		}
+		if rate := link.Rate(all * 8 / 20); rate < e.layer.Rate*95/100 || rate > e.layer.Rate*105/100 || disposable < all*28/100 || disposable > all*32/100 {
+			t.Errorf("a layer of %v sent %v, with %d%% of it disposable", e.layer.Rate, rate, 100*disposable/all)
+		}
+	}
+}
+
 func TestKeyframesAndParameterSets(t *testing.T) {
 	for line, want := range map[string]struct{ keys, sets []uint32 }{
 		"layers: [{rate: 99kbit}]": {[]uint32{0, 20, 33, 40}, []uint32{0, 20, 33, 40}},

@@ -43,6 +43,19 @@ func (c Config) heightFor(layer Layer, below int) int {
 	return height
 }
 
+// deltaBytes shares the mean size of two deltas between a reference and a disposable one.
+func (c Config) deltaBytes(layer Layer, disposable bool) int {
+	delta, _ := c.frameBytes(layer)
+	if c.Disposable == 0 {
+		return delta
+	}
+	spare := min(int(2*c.Disposable*float64(layer.Rate)/8/c.FrameRate), delta)
+	if disposable {
+		return spare
+	}
+	return 2*delta - spare
+}
+
 // frameBytes returns the mean sizes that add up to a layer's rate. Keyframes on request come on top.
 func (c Config) frameBytes(layer Layer) (delta, key int) {
 	mean := float64(layer.Rate) / 8 / c.FrameRate

@@ -5,16 +5,16 @@ import "slices"
 // coder turns mosaics into H.264 slices, losslessly. Section numbers are those of the standard.
 //
 // Every 4x4 cell is flat, so its residual is a single DC coefficient. A keyframe
-// predicts each cell from the one to its left, and a delta from the previous frame.
+// predicts each cell from the one to its left, and a delta from the previous reference.
 // That costs a few hundred bytes; raw macroblocks of the same picture make up the size.
 type coder struct {
 	bitWriter
 	geometry
 	tints          []tint // per macroblock row
-	picture, shown mosaic // what is being coded, and what the decoder holds
+	picture, shown mosaic // what is being coded, and what the decoder holds for reference
 
-	key                 bool
-	keyframes, sinceKey int
+	key, disposable     bool
+	keyframes, sinceKey int // the latter counts reference pictures, with the keyframe
 	sliceTop            int // the slice's first row of cells: nothing above it may be used
 
 	coefficients []uint8 // per cell, as CAVLC's context counts them
@@ -56,10 +56,9 @@ func (r *residuals) pattern() (pattern uint8) {
 }
 
 // code writes c.picture as slices, with the macroblocks in raw (a rising list) uncompressed.
-func (c *coder) code(units [][]byte, key bool, sliceCount int, raw []int) [][]byte {
-	c.key, c.out = key, c.out[:0]
-	c.sinceKey++
-	if key {
+func (c *coder) code(units [][]byte, frame Truth, sliceCount int, raw []int) [][]byte {
+	c.key, c.disposable, c.out = frame.Key, frame.Disposable, c.out[:0]
+	if c.key {
 		c.keyframes, c.sinceKey = c.keyframes+1, 0
 		for i := range c.modes {
 			c.modes[i] = lumaMean
@@ -72,7 +71,9 @@ func (c *coder) code(units [][]byte, key bool, sliceCount int, raw []int) [][]by
 		raw = c.sliceData(top, bottom, raw)
 		units = append(units, c.end(start))
 	}
-	c.picture, c.shown = c.shown, c.picture
+	if !c.disposable {
+		c.picture, c.shown, c.sinceKey = c.shown, c.picture, c.sinceKey+1
+	}
 	return units
 }
 

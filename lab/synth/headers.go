@@ -9,7 +9,7 @@ const (
 	tintStep       = 2
 
 	frameNumberBits = 8
-	// Every frame is a reference for the next. Encoders mark keyframes the highest.
+	// Every frame but a disposable one is a reference. Encoders mark keyframes the highest.
 	deltaImportance = 2
 	keyImportance   = 3
 )
@@ -49,13 +49,19 @@ func pictureParameterSet() []byte {
 // beginSlice writes the NAL and slice headers (7.3.3) and returns the unit's offset.
 func (c *coder) beginSlice(firstMacroblock int) (start int) {
 	const allPredicted, allIntra, noDeblocking = 5, 7, 1
-	if c.key {
+	switch {
+	case c.key:
 		start = c.begin(keyImportance, nalKey)
 		c.unsigned(firstMacroblock, allIntra, 0)
 		c.put(0, frameNumberBits)
 		c.unsigned(c.keyframes % 2) // neighbouring keyframes must differ
 		c.put(0, 2)                 // ordinary reference marking
-	} else {
+	case c.disposable:
+		start = c.begin(0, nalDelta)
+		c.unsigned(firstMacroblock, allPredicted, 0)
+		c.put(c.sinceKey%(1<<frameNumberBits), frameNumberBits)
+		c.put(0, 2) // the default reference list
+	default:
 		start = c.begin(deltaImportance, nalDelta)
 		c.unsigned(firstMacroblock, allPredicted, 0)
 		c.put(c.sinceKey%(1<<frameNumberBits), frameNumberBits)
@@ -68,10 +74,16 @@ func (c *coder) beginSlice(firstMacroblock int) (start int) {
 
 // truthMessage writes an SEI unit of about size bytes, or its least, with room for the truth.
 // The truth's first 16 bytes serve as the message's UUID (D.1.6).
-func (w *bitWriter) truthMessage(size int) []byte {
-	const userDataUnregistered, framing = 5, 4
+// A frame with user data would not be disposable, so there it is filler, which decoders skip unread.
+func (c *coder) truthMessage(size int) []byte {
+	const filler, userDataUnregistered, framing = 3, 5, 4
+	w := &c.bitWriter
 	start := w.begin(0, nalSEI)
-	w.put(userDataUnregistered, 8)
+	if c.disposable {
+		w.put(filler, 8)
+	} else {
+		w.put(userDataUnregistered, 8)
+	}
 	length := max(size-framing, truthBytes)
 	for range length / 0xff {
 		w.put(0xff, 8)

@@ -21,7 +21,18 @@ type Truth struct {
 	Publication uint16 // counts the sender's sessions, from 1
 	Layer       uint8  // 0 has the lowest bitrate
 	Key         bool
+	Disposable  bool // no frame refers to it
 	Audio       bool
+}
+
+// Follows reports whether a decoder holds the frame that t refers to, if the last that it has decoded is the given one.
+// It keeps one picture for reference, which a disposable frame leaves as it was.
+func (t Truth) Follows(last Truth) bool {
+	kept := last.Frame
+	if last.Disposable {
+		kept = last.Reference
+	}
+	return t.Reference == kept && t.Layer == last.Layer && t.Publication == last.Publication
 }
 
 // StreamTag stands for a stream's name in a few bytes.
@@ -42,9 +53,10 @@ const (
 	// headBytes is how far into a frame's coded bytes the truth may reach.
 	headBytes = 64
 
-	layerMask = 0x0f
-	keyFlag   = 0x10
-	audioFlag = 0x20
+	layerMask      = 0x0f
+	keyFlag        = 0x10
+	audioFlag      = 0x20
+	disposableFlag = 0x40
 )
 
 // blankTruth reserves the room that seal fills in.
@@ -75,6 +87,9 @@ func (t Truth) appendFields(b []byte) []byte {
 	}
 	if t.Audio {
 		flags |= audioFlag
+	}
+	if t.Disposable {
+		flags |= disposableFlag
 	}
 	b = appendField(b, uint64(t.Stream), 4)
 	b = appendField(b, uint64(t.Frame), 5)
@@ -108,7 +123,7 @@ func parseTruth(b []byte) (t Truth, checksum uint64) {
 	t.Length = int(field(3))
 	t.Publication = uint16(field(3))
 	flags := field(1)
-	t.Layer, t.Key, t.Audio = uint8(flags&layerMask), flags&keyFlag != 0, flags&audioFlag != 0
+	t.Layer, t.Key, t.Audio, t.Disposable = uint8(flags&layerMask), flags&keyFlag != 0, flags&audioFlag != 0, flags&disposableFlag != 0
 	t.Sent = time.UnixMicro(int64(field(8)))
 	return t, field(checksumBytes)
 }

@@ -27,10 +27,10 @@ type Video struct {
 	coder    coder
 	sps, pps []byte
 
-	previous    uint32        // the last frame's number
+	reference   uint32        // the number of the last frame that was not disposable
 	sceneryAt   time.Duration // the moment that the scenery shows
 	owed        int           // bytes asked for and not yet written; negative after an overshoot
-	mosaicBytes [2]int        // what a delta and a keyframe have lately cost without their padding
+	mosaicBytes [3]int        // what a delta, a keyframe and a disposable frame have lately cost without their padding
 	raw         []int
 	units       [][]byte
 }
@@ -40,6 +40,8 @@ type Shot struct {
 	Frame       uint32
 	Publication uint16
 	Key         bool
+	// Disposable asks for a frame that no other refers to. A keyframe cannot be one, and nor can two frames in a row.
+	Disposable bool
 	// Bytes is the size to aim for. What one frame misses it by, the next ones make up.
 	Bytes int
 	// At is the time since the stream began; the scenery moves with it.
@@ -78,13 +80,17 @@ func (v *Video) ParameterSets() (sps, pps []byte) { return v.sps, v.pps }
 func (v *Video) Encode(shot Shot) ([][]byte, Truth) {
 	truth := Truth{
 		Stream: TagOf(v.config.Stream), Publication: shot.Publication, Layer: v.config.Layer, Sent: shot.Sent,
-		Frame: shot.Frame, Reference: v.previous, Key: shot.Key || v.coder.keyframes == 0,
+		Frame: shot.Frame, Reference: v.reference, Key: shot.Key || v.coder.keyframes == 0,
 	}
 	cost := &v.mosaicBytes[0]
 	if truth.Key {
 		truth.Reference, cost = shot.Frame, &v.mosaicBytes[1]
 	}
-	v.previous = shot.Frame
+	if truth.Disposable = shot.Disposable && !truth.Key && !v.coder.disposable; truth.Disposable {
+		cost = &v.mosaicBytes[2]
+	} else {
+		v.reference = shot.Frame
+	}
 
 	// Thin layers pay for the counter first, and move the scenery when they can afford to.
 	if v.owed >= 0 || v.owed+shot.Bytes > rawBytes {
@@ -93,7 +99,7 @@ func (v *Video) Encode(shot Shot) ([][]byte, Truth) {
 	v.scene.draw(v.coder.picture, v.sceneryAt, shot.Frame)
 	v.owed += shot.Bytes
 	v.chooseRaw((v.owed-*cost)/rawBytes, truth.Key, shot.Frame)
-	v.units = v.coder.code(v.units[:0], truth.Key, v.config.Slices, v.raw)
+	v.units = v.coder.code(v.units[:0], truth, v.config.Slices, v.raw)
 	spent := len(v.coder.out) - len(v.raw)*rawBytes
 	if truth.Key {
 		*cost = spent

@@ -19,6 +19,7 @@ type Chunk struct {
 	Position      media.Position
 	Key, Preamble bool
 	Alone, Deaf   bool
+	Disposable    bool
 	Width, Height uint16
 	Layers        uint8
 	Skew, Slip    media.Position
@@ -36,7 +37,7 @@ func (*Chunk) tag() byte { return tagChunk }
 func (k *Chunk) code(c *framing.Coder) {
 	framing.Number(c, &k.Publication)
 	framing.Number(c, &k.Seq)
-	c.Flags(&k.First, &k.Last, &k.Key, &k.Preamble, &k.Alone, &k.Deaf)
+	c.Flags(&k.First, &k.Last, &k.Key, &k.Preamble, &k.Alone, &k.Deaf, &k.Disposable)
 	framing.Number(c, &k.Track)
 	framing.Number(c, &k.Codec)
 	framing.Number(c, &k.Position)
@@ -76,7 +77,7 @@ func Cut(publication PublicationID, first repair.Seq, frame *media.Frame) []Chun
 		k := &chunks[i]
 		*k = Chunk{
 			Publication: publication, Seq: first + repair.Seq(i), First: i == 0, Last: i == len(chunks)-1,
-			Track: frame.Track, Codec: frame.Codec, Position: frame.Position, Key: frame.Key, Preamble: frame.Preamble,
+			Track: frame.Track, Codec: frame.Codec, Position: frame.Position, Key: frame.Key, Preamble: frame.Preamble, Disposable: frame.Disposable,
 			Width: frame.Width, Height: frame.Height, Layers: frame.Layers, Skew: frame.Skew, Slip: frame.Slip, Alone: frame.Alone, Deaf: frame.Deaf, Payload: payload,
 		}
 		c := framing.Appending(append(make([]byte, 0, maxHeader+len(payload)), tagChunk))
@@ -96,7 +97,7 @@ func Cut(publication PublicationID, first repair.Seq, frame *media.Frame) []Chun
 // Frame returns the frame that the chunk belongs to, as yet without payloads.
 func (k *Chunk) Frame() *media.Frame {
 	return &media.Frame{
-		Track: k.Track, Codec: k.Codec, Position: k.Position, Key: k.Key, Preamble: k.Preamble,
+		Track: k.Track, Codec: k.Codec, Position: k.Position, Key: k.Key, Preamble: k.Preamble, Disposable: k.Disposable,
 		Width: k.Width, Height: k.Height, Layers: k.Layers, Skew: k.Skew, Slip: k.Slip, Alone: k.Alone, Deaf: k.Deaf,
 	}
 }

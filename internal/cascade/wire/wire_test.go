@@ -94,6 +94,16 @@ func TestChunksOfAFrameAreOfOneSize(t *testing.T) {
 	}
 }
 
+func TestADisposableFrameKeepsItsMark(t *testing.T) {
+	for _, disposable := range []bool{false, true} {
+		frame := &media.Frame{Track: 2, Position: 1 << 58, Deaf: true, Skew: media.MaxSkew, Slip: media.MaxSkew, Disposable: disposable, Payloads: [][]byte{make([]byte, media.MaxPayload)}}
+		message, err := Parse(Cut(MaxPublicationID-1, 1<<48-2, frame)[0].Encoded())
+		if err != nil || message.(*Chunk).Frame().Disposable != disposable {
+			t.Errorf("a frame with the mark %v reads as %+v, %v", disposable, message, err)
+		}
+	}
+}
+
 // FuzzParse checks that whatever is read can be written, and then reads the same.
 func FuzzParse(f *testing.F) {
 	for _, message := range examples {

@@ -37,7 +37,7 @@ const (
 
 // Cursor chooses the video frames of one stream for one viewer. Whatever happens
 // to layers and publications, each frame that it returns shows a later picture
-// than the last, and is either a keyframe or depends on that last one alone.
+// than the last, and is a keyframe or refers only to frames that it has returned.
 type Cursor struct {
 	store       *Store
 	id          media.StreamID
@@ -55,7 +55,8 @@ type Cursor struct {
 	guarded  bool      // nor a keyframe that has come since the lease was renewed
 	cutOff   bool      // nor any keyframe
 
-	hurried bool // it has yet to ask for the keyframe that someone is waiting for
+	hurried  bool // it has yet to ask for the keyframe that someone is waiting for
+	thinning bool // it passes over disposable frames
 
 	position media.Position        // of the last frame taken
 	doubt    doubt                 // and its doubt
@@ -140,7 +141,7 @@ func (c *Cursor) Cap(capped bool) { c.capped = capped }
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
-	if now < c.due || !c.placed() || c.publication == nil || c.lastSent != nil || c.parked || c.gathers(now) {
+	if now < c.due || !c.placed() || c.publication == nil || c.lastSent != nil || c.parked || c.passOver(now) || c.gathers(now) {
 		return nil, 0
 	}
 	track, f := c.choose(now)

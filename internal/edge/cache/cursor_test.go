@@ -24,12 +24,14 @@ type layerPlan struct {
 	period, at   int // a keyframe on every frame n with n%period == at
 	late         int // frames by which it trails
 	every        int // it has only one frame in so many
+	references   int // only one frame in so many is a reference, and the others are disposable
 	stopped      bool
 	slip         media.Position
 	skew         media.Position
 	says         media.Position // of its own skew
 	keySkew      media.Position // what its keyframes say beyond the others
 	previousSent *media.Frame
+	reference    *media.Frame
 }
 
 // show is a sender, an edge's store and a clock.
@@ -103,9 +105,11 @@ func (s *show) emit(rank int, l *layerPlan) {
 	if key {
 		f.Skew += l.keySkew
 	} else {
-		s.references[f] = l.previousSent
+		s.references[f], f.Disposable = l.reference, n%max(l.references, 1) != 0
 	}
-	l.previousSent = f
+	if l.previousSent = f; !f.Disposable {
+		l.reference = f
+	}
 	s.Frame(s.now, game, f)
 }
 
@@ -133,12 +137,20 @@ func (w *watcher) aim(rank int) {
 
 func (w *watcher) last() *media.Frame { return w.frames[len(w.frames)-1] }
 
+// kept returns the frame that the viewer's decoder holds for reference.
+func (w *watcher) kept() *media.Frame {
+	if last := w.last(); !last.Disposable {
+		return last
+	}
+	return w.show.references[w.last()]
+}
+
 func (w *watcher) look() {
 	t := w.show.t
 	w.Follow()
 	for f, stamp := w.Next(w.show.now); f != nil; f, stamp = w.Next(w.show.now) {
 		switch {
-		case !f.Key && (len(w.frames) == 0 || w.show.references[f] != w.last()):
+		case !f.Key && (len(w.frames) == 0 || w.show.references[f] != w.kept()):
 			t.Fatalf("frame %d came without its reference", instant(f))
 		case len(w.frames) > 0 && instant(f) <= instant(w.last()):
 			t.Fatalf("frame %d came after frame %d", instant(f), instant(w.last()))

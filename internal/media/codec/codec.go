@@ -37,6 +37,7 @@ type Format interface {
 type Recutter interface {
 	// Recut copies a whole frame's payloads into a new frame that lacks only its
 	// Track and Position. It returns nil and no error if they hold no picture.
+	// It marks the frame as disposable only if the payloads prove that the decoder keeps nothing of it.
 	// After an error, the track must go on with a keyframe.
 	Recut(payloads [][]byte) (*media.Frame, error)
 	// Begin notes the timestamp of the next payloads, and how many packets are missing before them.

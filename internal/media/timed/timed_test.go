@@ -50,6 +50,17 @@ func TestEachLayerCarriesEachMessageOnceAndTheLatestInItsKeyframes(t *testing.T)
 	}
 }
 
+func TestAFrameWithAMessageIsNotDisposable(t *testing.T) {
+	var w timed.Writer
+	log := timed.Log{}.With(timed.Entry{Message: timed.Message{Serial: 1, Text: "goal"}})
+	for i, want := range []bool{false, true} {
+		frame := &media.Frame{Codec: media.H264, Position: media.Position(i + 1), Disposable: true, Payloads: [][]byte{slice}}
+		if w.Write(frame, log, 0); frame.Disposable != want {
+			t.Errorf("a frame with %d messages has the mark %v", len(frame.Payloads)-1, frame.Disposable)
+		}
+	}
+}
+
 // A message is posted before every picture. The viewer has one layer up to a keyframe, and the other from there.
 func TestAChangeOfLayersLosesNoMessage(t *testing.T) {
 	const change, pictures = 20, 40

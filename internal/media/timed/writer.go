@@ -82,6 +82,7 @@ func (w *Writer) Write(frame *media.Frame, log Log, repeat int) {
 		at = 1
 	}
 	frame.Payloads = slices.Insert(frame.Payloads, at, units...)
+	frame.Disposable = frame.Disposable && len(units) == 0
 }
 
 // lacking returns how many of the last messages some layer has not had in a picture before this one.

@@ -181,6 +181,7 @@ func (r *Recutter) layOut(sets parameterSets, units [][]byte, doubted bool, trus
 		frame.Preamble, frame.Width, frame.Height = true, sequence.width, sequence.height
 		r.sequence, r.recoveryPoint = sequence.sequenceSet, false
 	}
+	frame.Disposable = known && preamble == nil && r.numbering.inStep() && leavesNoTrace(units, sequence.sequenceSet)
 	frame.Payloads = pack(preamble, units, media.MaxPayload)
 	return frame, nil
 }

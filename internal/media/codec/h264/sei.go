@@ -7,19 +7,24 @@ func SEI(accessUnit []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		// SEI belongs before the first slice, but ffmpeg's h264_metadata filter puts it after the last.
 		for _, unit := range split(nil, accessUnit) {
-			if unit[0]&typeMask != typeSEI {
-				continue
-			}
-			for r := (&bitReader{data: unit[1:]}); len(r.data) > 1; {
-				kind, size := readSEINumber(r), readSEINumber(r)
-				var payload []byte
-				for ; size > 0 && !r.failed; size-- {
-					payload = append(payload, byte(r.bits(8)))
-				}
-				if !r.failed && !yield(int(kind), payload) {
-					return
-				}
+			if unit[0]&typeMask == typeSEI && !eachMessage(unit, yield) {
+				return
 			}
 		}
 	}
+}
+
+// eachMessage visits the whole messages of an SEI unit until a visit returns false, and reports whether none has.
+func eachMessage(unit []byte, visit func(kind int, payload []byte) bool) bool {
+	for r := (&bitReader{data: unit[1:]}); len(r.data) > 1; {
+		kind, size := readSEINumber(r), readSEINumber(r)
+		var payload []byte
+		for ; size > 0 && !r.failed; size-- {
+			payload = append(payload, byte(r.bits(8)))
+		}
+		if !r.failed && !visit(int(kind), payload) {
+			return false
+		}
+	}
+	return true
 }

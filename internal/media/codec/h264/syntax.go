@@ -166,11 +166,20 @@ func parseSliceHeader(unit []byte) (sliceHeader, error) {
 	return header, nil
 }
 
-func (h sliceHeader) frameNumber(set sequenceSet) uint32 {
+func (h sliceHeader) frameNumber(set sequenceSet) uint32 { return h.readFrameNumber(set) }
+
+func (h *sliceHeader) readFrameNumber(set sequenceSet) uint32 {
 	if set.syntax.SeparatePlanes {
 		h.rest.bits(2)
 	}
 	return h.rest.bits(set.syntax.FrameNumberBits)
+}
+
+// wholeFrame returns the slice's frame_num, and reports whether the header shows that it codes a frame and not one field.
+func (h sliceHeader) wholeFrame(set sequenceSet) (number uint32, ok bool) {
+	number = h.readFrameNumber(set)
+	field := set.syntax.Interlaced && h.rest.flag()
+	return number, !field && !h.rest.failed
 }
 
 // parseSEI reports whether an SEI unit holds a recovery point, with which an encoder marks a place
