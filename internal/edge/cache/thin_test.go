@@ -107,7 +107,7 @@ func TestThinningKeepsEveryReferenceThroughChangesAndMigrations(t *testing.T) {
 			tick(random.IntN(30))
 		}
 		w.Thin(false)
-		tick(1) // a hand-over aims at the layer that it continues
+		tick(5) // a hand-over aims at the layer that it continues
 		w.aim(1)
 		tick(200)
 		w.requireLive(1)
