@@ -44,7 +44,7 @@ On real processes, `overload/core-slows-thin` broke P6 77 and 103 times before, 
 A client that is not a browser gets 32 kB at once at most, so long trains do not help it. With them switched off, no `busy-thin` viewer of 1,000 ran late, but 19% froze for over 1 s.
 That trial also found the copies: 2 of 1,000 viewers behind a short queue were 1.0 s late through one.
 
-`go test ./internal/edge -run xxx -bench Populations/busy-thin -benchtime 1x -links 2000` draws more.
+`go test ./internal/edge/sender -run xxx -bench Populations/busy-thin -benchtime 1x -links 2000` draws more.
 
 ## What else was tried
 

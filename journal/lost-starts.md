@@ -27,7 +27,7 @@ drops packets older than its first.
 
 ## Measured
 
-Starts with no picture after 4 s, of 50,000, with the same loss in both directions: `go test ./internal/edge -run NoStartIsLost -v -starts 50000`
+Starts with no picture after 4 s, of 50,000, with the same loss in both directions: `go test ./internal/edge/sender -run NoStartIsLost -v -starts 50000`
 
 | Link | Before | With the edge's two rules | And the receiver keeping room | p99.9 then |
 |---|---|---|---|---|

@@ -27,7 +27,7 @@ A layer is due if the link's *slowest* rate carries it with a third to spare, wh
 
 ## What single viewers showed
 
-The rig (`internal/edge/population_test.go`) plays an edge's real viewer, the lab's link and our assembler in virtual time, at about 60 ms a link.
+The rig (`internal/edge/sender/population_test.go`) plays an edge's real viewer, the lab's link and our assembler in virtual time, at about 60 ms a link.
 
 | Link | Trace | Cause |
 |---|---|---|

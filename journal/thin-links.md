@@ -3,7 +3,7 @@
 ## The problem
 
 Three limits broke a promise or moved viewers for nothing. Each got a scenario, and a case in a rig that plays a real edge viewer, the lab's
-link and our assembler in virtual time (`internal/edge/sitting_test.go`). The rig runs 30 s in about 30 ms, and showed each cause packet by packet.
+link and our assembler in virtual time (`internal/edge/sender/sitting_test.go`). The rig runs 30 s in about 30 ms, and showed each cause packet by packet.
 
 Three new seeds each, alternating `e4b31b6` and `f822a3c`, with four runs at once on 7 cores:
 

@@ -10,6 +10,8 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/edge/sender"
+	"spillway.example/spillway/internal/edge/source"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -76,21 +78,18 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	v.entry.serial = e.serials.next()
 	v.entry.join.Store(join)
 	v.visit.Visit = audience.NewVisit(v, identify(request, offered.Remote.Fingerprint), audience.History{})
-	v.demand.open(v.progress.asked, played, e.control.decided().Lowered > 0)
 	if v.seating.played.Store(played); replaced != nil {
 		v.seating.seat, v.entry.replaces = replaced.sharedSeat(), replaced
-		v.demand.inherit(replaced)
 		replaced.visit.superseded.Store(true)
 	}
-	v.follow()
-	v.demand.state(v.streams, 0)
+	v.begin(sender.Arrival{At: mono.Now(), Moved: played}, replaced)
 	if books {
 		if err := e.ledger.book(v); err != nil {
 			return signal.Grant{}, err
 		}
 	}
-	v.prepareMigration(request, offered)
-	video, audio := v.sources()
+	v.cover.Admit(request, offered)
+	video, audio := v.sender.Sources()
 	if open := func() error { return v.open(offered.Remote) }; kind == provisional {
 		err = e.roster.enter(v, open)
 	} else if err = e.roster.seat(v, e.limit(played)-int(e.reservations.claims.Load()), open); errors.Is(err, errFull) {
@@ -103,8 +102,8 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 		v.offerToReplace(replaced)
 	}
 	e.register.Add(v.visit.Visit, v.session.ID())
-	e.reach.try(mono.Now())
-	e.newcomers.try(mono.Now())
+	e.reach.Try(mono.Now())
+	e.newcomers.Try(mono.Now())
 	return signal.Grant{
 		Session: v.session.ID(), Serial: v.entry.serial, Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive, Keyless: keyless,
 		Stagger: time.Duration(v.seating.number) * e.joins.MoverGap(), Fingerprint: offered.Remote.Fingerprint,
@@ -182,7 +181,7 @@ func (e *Edge) outOfService(moved bool) error {
 	switch {
 	case e.draining.Load():
 		return signal.Refuse(signal.Draining, "the edge is being emptied")
-	case !e.fed(mono.Now()), moved && !e.fedWithin(mono.Now(), starvedAfter):
+	case !e.Fed(mono.Now()), moved && !e.FedWithin(mono.Now(), source.StarvedAfter):
 		return signal.Refuse(signal.Unfed, "the edge reaches no origin")
 	}
 	return nil
@@ -194,11 +193,11 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 		return nil, nil, signal.Refuse(signal.BadOffer, "the offer has %d video and %d audio lines to receive %d streams", len(offered.Video), len(offered.Audio), len(request.Streams))
 	}
 	arrives := func(wanted signal.Subscription) bool {
-		return e.gets(mono.Now(), media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream})
+		return e.Gets(mono.Now(), media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream})
 	}
 	for i, wanted := range request.Streams {
 		id := media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream}
-		if e.lacks(mono.Now(), id, starvedAfter) {
+		if e.Lacks(mono.Now(), id, source.StarvedAfter) {
 			refusal := signal.Refuse(signal.Unavailable, "%s is live, but does not reach this edge", wanted.Stream)
 			if refusal.Partial = slices.ContainsFunc(request.Streams, arrives); !refusal.Partial || !request.Partial {
 				return nil, nil, refusal
@@ -227,7 +226,7 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 		}
 		if !p.Startable() && wanted.After == nil { // a mover waits for the next keyframe on any edge
 			keyless = append(keyless, wanted.Stream)
-			e.requestKeyframe(id, layers[0]) // the last request may only have been lost
+			e.RequestKeyframe(id, layers[0]) // the last request may only have been lost
 		}
 		codec := layers[0].Codec()
 		if _, ok := offered.Video[i].Format(codec); !ok {

@@ -1,23 +1,22 @@
 package edge
 
 import (
-	"math"
 	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/liveness"
 	"spillway.example/spillway/internal/ops/audience"
 )
 
-// This file tells the node's audience.Register of each viewer. The control loop does the counting, from a few atomics in health and visit.
+// This file tells the node's audience.Register of each viewer. The control loop does the counting, from a few atomics in its sender and its visit.
 
 // visit is a viewer's state for the Register. No tick touches it after the first frame.
 type visit struct {
 	*audience.Visit
-	firstFrame atomic.Int64 // the time from its offer
-	superseded atomic.Bool  // another session has been opened on its seat
+	superseded atomic.Bool // another session has been opened on its seat
 	end        atomic.Pointer[audience.End]
 	final      atomic.Pointer[audience.Detail]
 
@@ -86,38 +85,37 @@ func (*lostViewer) Inspect(func(audience.Detail)) {}
 
 // Observe implements audience.Viewer.
 func (v *viewer) Observe(now mono.Time) audience.Observation {
-	seen := audience.Observation{Final: v.visit.final.Load(), FrozenSince: v.health.frozenSince(now), FirstFrame: time.Duration(v.visit.firstFrame.Load())}
-	seen.Layer, seen.OnBest = v.health.mainLayer.load()
-	plannedAt := mono.Time(v.health.plannedAt.Load())
-	countedTwice := v.health.leaving.Load() || v.visit.superseded.Load() && v.seating.seat.connected.Load() > 1
-	if seen.Connected = plannedAt != 0; v.seating.confirmed.Load() && !countedTwice {
-		seen.ServedAt = plannedAt
+	final, health := v.visit.final.Load(), v.sender.Health(now)
+	seen := audience.Observation{Final: final, FrozenSince: health.FrozenSince, FirstFrame: health.FirstFrame, Layer: health.Layer, OnBest: health.OnBest}
+	countedTwice := health.Leaving || v.visit.superseded.Load() && v.seating.seat.connected.Load() > 1
+	if seen.Connected = health.PlannedAt != 0; v.seating.confirmed.Load() && !countedTwice {
+		seen.ServedAt = health.PlannedAt
 	}
 	return seen
 }
 
 // Inspect implements audience.Viewer.
 func (v *viewer) Inspect(answer func(audience.Detail)) {
-	v.session.Do(func(now mono.Time) { answer(v.detail(now)) })
+	v.session.Do(func(now mono.Time) { answer(v.sender.Detail(now, v.cover.Limits())) })
 }
 
 // endVisit notes how the session has ended at this edge. Any goroutine may call the result, to tell the Register whether a backup has it.
 func (v *viewer) endVisit(now mono.Time) (settle func(migrated bool)) {
-	detail := v.detail(now)
-	switch end, conn := v.visit.end.Load(), v.receiver.conn; {
+	detail := v.sender.Detail(now, v.cover.Limits())
+	switch end, conn := v.visit.end.Load(), v.conn; {
 	case end != nil:
 		detail.End = *end
 	case conn == nil: // only a session that has migrated here counts without having connected
 		detail.End = audience.EdgeFailed
 	case v.departure.hadRoom && v.session.PeerLeft(): // as our clients do once their next session plays
 		detail.End = audience.Moved
-	case v.departure.leaveBy != 0 && v.seating.seated.Load(): // one without a seat had fallen silent already
+	case v.Departing() && v.seating.seated.Load(): // one without a seat had fallen silent already
 		detail.End = audience.Closed
 	case v.visit.superseded.Load() && v.seating.seat.holders.Load() > 1:
 		detail.End = audience.Replaced
 	case v.session.PeerLeft():
 		detail.End = audience.Left
-	case now.Sub(conn.Heard()) > unansweredSilence:
+	case now.Sub(conn.Heard()) > liveness.UnansweredSilence:
 		detail.End = audience.TimedOut
 	default:
 		detail.End = audience.Closed
@@ -128,53 +126,4 @@ func (v *viewer) endVisit(now mono.Time) (settle func(migrated bool)) {
 		}
 		v.visit.final.Store(&detail)
 	}
-}
-
-func (v *viewer) detail(now mono.Time) (detail audience.Detail) {
-	if conn := v.receiver.conn; conn != nil {
-		detail.Link = audience.Link{
-			Address: conn.PeerAddress().String(), Transport: "udp", RTT: float64(v.link.RoundTrip().Microseconds()) / 1000,
-			Loss: math.Round(v.link.Loss(now)*1000) / 1000, Capacity: int(v.link.Capacity()),
-		}
-		if conn.OnTCP() {
-			detail.Link.Transport = "tcp"
-		}
-	}
-	for i := range v.streams {
-		s := &v.streams[i]
-		described := audience.Stream{Name: s.id.Stream, Layer: -1, Why: audience.NotLive}
-		if p := s.frames.Publication(); p != nil && v.link != nil {
-			described.Layer, described.Layers = s.frames.Rank(), len(p.Layers())
-			described.Why = v.explainLayer(now, s, described.Layer, described.Layers)
-		}
-		detail.Streams = append(detail.Streams, described)
-	}
-	return detail
-}
-
-// explainLayer names the limit in plan that keeps a stream from a higher layer.
-func (v *viewer) explainLayer(now mono.Time, s *stream, rank, layers int) audience.Why {
-	canRise := func(lowered int) bool {
-		choices := s.choices(nil, now, lowered)
-		return len(choices) > 0 && choices[len(choices)-1] != s.frames.Layer()
-	}
-	switch {
-	case s.soundOnly():
-		return audience.AudioOnly
-	case rank < 0:
-		return audience.Starting
-	case s.frames.Target() != s.frames.Layer():
-		return audience.Switching
-	case rank == layers-1:
-		return audience.Best
-	case rank >= s.wanted:
-		return audience.Chosen
-	case !canRise(0):
-		return audience.SenderStalled
-	case !canRise(v.demand.lowered()), v.migration.plan.lowers:
-		return audience.EdgeLoad
-	case now.Sub(v.demand.came) < yieldFor:
-		return audience.Starting
-	}
-	return audience.ThinLink
 }

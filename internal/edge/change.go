@@ -7,7 +7,6 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
-	"spillway.example/spillway/internal/rtc/offer"
 )
 
 // A request that changes a session is confirmed only once no backup can take the session over without that change.
@@ -24,15 +23,12 @@ func (v *viewer) change(ctx context.Context, apply func(now mono.Time)) error {
 	receipts := make(chan backup.Receipt, 1)
 	v.session.DoOrElse(func(now mono.Time) {
 		apply(now)
-		if dates := signal.ChangeDatesOf(ctx); dates != nil {
-			v.migration.changes.Store(dates)
-		}
-		receipts <- v.migration.cover.Record(v.receiver.conn, v)
+		receipts <- v.cover.Record(signal.ChangeDatesOf(ctx))
 	}, func() { close(receipts) })
 	select {
 	case receipt, applied := <-receipts:
 		switch {
-		case !applied && !v.migration.goesOn:
+		case !applied && !v.cover.PassedOn():
 			return errNoViewer
 		case applied && receipt.Wait(ctx) == nil:
 			return nil
@@ -45,7 +41,7 @@ func (v *viewer) change(ctx context.Context, apply func(now mono.Time)) error {
 // ChangeDates returns those of a session, which may have been changed at another edge. It returns nil if there are none.
 func (e *Edge) ChangeDates(session string) *signal.ChangeDates {
 	if v := e.roster.find(session); v != nil {
-		return v.migration.changes.Load()
+		return v.cover.ChangeDates()
 	}
 	return nil
 }
@@ -57,10 +53,7 @@ func (e *Edge) Renew(ctx context.Context, session string, holder signal.Holder, 
 		return errNoViewer
 	}
 	v.visit.Renew(holder)
-	return v.change(ctx, func(mono.Time) {
-		v.migration.renewed, v.migration.renewal = &holder, serial
-		v.migration.cover.Withhold(ending)
-	})
+	return v.change(ctx, func(mono.Time) { v.cover.Renew(holder, serial, ending) })
 }
 
 // EndSession ends a session at its viewer's request, and waits until no backup can take it over.
@@ -70,7 +63,7 @@ func (e *Edge) EndSession(ctx context.Context, session string) error {
 		return errNoViewer
 	}
 	return v.change(ctx, func(mono.Time) {
-		v.migration.cover.Dismiss()
+		v.cover.Dismiss()
 		v.session.CloseForPeer()
 	})
 }
@@ -91,9 +84,7 @@ func (e *Edge) RelistBackups(ctx context.Context, session, fragment string) (str
 		return "", errUnconfirmed
 	}
 	if e.backups != nil {
-		candidates := v.migration.cover.Reintroduce(v.session.Local().Credentials, v.session.Peer(), v.session.RestartedFrom())
-		fragment = new(offer.Viewer).WithBackups(fragment, candidates)
-		v.leaveTimeFor(candidates)
+		fragment = v.cover.Reintroduce(v.session, fragment)
 	}
 	return fragment, v.change(ctx, func(mono.Time) {})
 }

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/edge/sender"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/sim/virtual"
 )
@@ -24,7 +25,7 @@ func TestADrainTellsEveryoneHoweverLittleTimeEachHas(t *testing.T) {
 		var all []*viewer
 		for range viewers {
 			v := newViewer(r.Edge, request("", "game"), offered)
-			v.demand.open(v.progress.asked.Add(time.Minute), false, false)
+			v.begin(sender.Arrival{At: mono.Now().Add(time.Minute)}, nil)
 			if err := r.roster.seat(v, viewers, func() error { return v.open(offered.Remote) }); err != nil {
 				t.Fatal(err)
 			}
@@ -36,7 +37,7 @@ func TestADrainTellsEveryoneHoweverLittleTimeEachHas(t *testing.T) {
 		var told atomic.Int64
 		for _, v := range all {
 			v.session.Do(func(mono.Time) {
-				if v.departure.leaveBy != 0 {
+				if v.Departing() {
 					told.Add(1)
 				}
 			})
@@ -51,7 +52,7 @@ func (r *rig) joinAndHandOver(t *testing.T, at mono.Time, streams ...string) *te
 	grant := testkit.Must(r.Watch(request(local.Offer(slices.Repeat([]dial.Line{h264Line}, len(streams))), streams...)))
 	g := connect(t, local, grant)
 	g.await(t, 2)
-	if !r.roster.find(grant.Session).demand.handOver(at) {
+	if !r.roster.find(grant.Session).handOver(at) {
 		t.Fatal("it cannot be handed over")
 	}
 	return g
@@ -82,7 +83,7 @@ func TestAHandOverThatNoPictureCarriedInTimeIsForgotten(t *testing.T) {
 		if r.Stats().HandedOver > 0 {
 			t.Error("it leaves, though the room elsewhere may be gone")
 		}
-		if v := r.roster.all()[0]; !v.demand.handOver(mono.Now()) || v.demand.handOver(mono.Now()) {
+		if v := r.roster.all()[0]; !v.handOver(mono.Now()) || v.handOver(mono.Now()) {
 			t.Error("it is not handed over anew, or twice")
 		}
 	})

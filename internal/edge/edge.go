@@ -2,7 +2,8 @@
 //
 // An Edge admits viewers and watches its own load. Each viewer then lives on one
 // shard of the media port, which serves it every few tens of milliseconds and
-// sends it all that has become due.
+// sends it all that has become due. A viewer has three parts: the session itself, with its state and its seat,
+// its sender.Sender, which sends the media, and its cover.Cover, which deals with its backups.
 package edge
 
 import (
@@ -17,32 +18,14 @@ import (
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
-	"spillway.example/spillway/internal/edge/cache"
+	"spillway.example/spillway/internal/edge/cover"
+	"spillway.example/spillway/internal/edge/liveness"
 	"spillway.example/spillway/internal/edge/overload"
-	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/edge/sender"
+	"spillway.example/spillway/internal/edge/source"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/transport"
 )
-
-const (
-	// An edge that has reached no origin for starvedAfter, twice what a change of relay takes, stops its
-	// heartbeats. Unless media comes, its viewers look elsewhere 600 ms later, and are back within the 2.5 s
-	// that a failover may take. It takes no mover either, so that nobody moves when all edges starve alike.
-	starvedAfter = 700 * time.Millisecond
-	// After unfedAfter it sends nothing and admits nobody, since what it has is stale.
-	unfedAfter = 1250 * time.Millisecond
-)
-
-// Upstream is the cascade, as an edge uses it. Its methods are called from every shard.
-type Upstream interface {
-	RequestKeyframe(media.StreamID, media.TrackID)
-	// Subscribe begins to fetch a stream that Watched is about to list. It does not wait.
-	Subscribe(media.StreamID)
-	// FedAt returns the last moment at which the edge reached an origin and was caught up.
-	FedAt() mono.Time
-	// LackedSince returns since when the edge has gone without a stream that viewers would get elsewhere, if it has.
-	LackedSince(media.StreamID) (since mono.Time, lacked bool)
-}
 
 // Config describes an edge.
 type Config struct {
@@ -66,37 +49,32 @@ type Config struct {
 
 // Edge is the role that serves viewers. Its Store is the cascade's sink.
 type Edge struct {
-	cache.Store
+	source.Source
 	endpoint *transport.Endpoint
 	seats    int
-	tariff   tariff
 	log      *slog.Logger
-	upstream atomic.Pointer[Upstream]
-	shards   []shardState
+	shards   []sender.Shard
 	backups  *backup.Service
 	migrated func(session string, request signal.WatchRequest, inherited signal.Inheritance)
 
-	manyStreams   func() bool
-	rotatedWithin func(time.Duration) bool
-	register      *audience.Register
-	roster        roster
-	control       controlLoop
-	ledger        ledger
-	joins         *admission.Queue
-	joinsWait     func(mono.Time) bool
-	reach         reach
-	newcomers     reach // only a handshake on UDP confirms it, so that no seated viewer can hide that others are lost
-	reservations  reservations
-	serials       serials
-	replacing     sync.Mutex // guards the seats' sessions, and which viewer replaces which
-	seekers       seekers
-	backedUp      streamCounts
-	reserve       atomic.Uint64 // the bits of a float64: the share of its room that is kept for viewers who fail over
-	draining      atomic.Bool
-	overrunAt     atomic.Int64 // see NoteOverrun
-	goodbyes      atomic.Int64 // inherited sessions that wait to be turned away
-	movers        atomic.Int64
-	starts        recentTimes // from offer to first frame
+	manyStreams  func() bool
+	covers       cover.Shared
+	register     *audience.Register
+	roster       roster
+	control      controlLoop
+	ledger       ledger
+	joins        *admission.Queue
+	reach        liveness.Reach
+	newcomers    liveness.Reach // only a handshake on UDP confirms it, so that no seated viewer can hide that others are lost
+	reservations reservations
+	serials      serials
+	replacing    sync.Mutex // guards the seats' sessions, and which viewer replaces which
+	seekers      seekers
+	backedUp     streamCounts
+	reserve      atomic.Uint64 // the bits of a float64: the share of its room that is kept for viewers who fail over
+	draining     atomic.Bool
+	goodbyes     atomic.Int64 // inherited sessions that wait to be turned away
+	movers       atomic.Int64
 
 	stop    chan struct{}
 	running sync.WaitGroup
@@ -107,12 +85,16 @@ func New(config Config) *Edge {
 	shards := config.Endpoint.Shards()
 	e := &Edge{
 		endpoint: config.Endpoint, seats: cmp.Or(config.Seats, DefaultSeats(shards, false)), log: cmp.Or(config.Log, slog.Default()),
-		shards: make([]shardState, shards), joins: config.Joins, joinsWait: config.Joins.Backlogged, stop: make(chan struct{}),
+		shards: make([]sender.Shard, shards), joins: config.Joins, stop: make(chan struct{}),
 	}
 	e.register = cmp.Or(config.Register, new(audience.Register))
-	e.manyStreams, e.rotatedWithin = config.ManyStreams, config.RotatedWithin
-	e.tariff = tariff{config.Endpoint.LeastCharge()}
+	e.manyStreams = config.ManyStreams
+	e.covers = cover.Shared{Backups: config.Backups, Source: &e.Source, Reach: &e.reach, Newcomers: &e.newcomers, Draining: &e.draining, RotatedWithin: config.RotatedWithin}
 	e.control.controller.Stated = overload.Stated{Bitrate: float64(config.Bitrate), Packets: float64(config.Packets), NoDoor: config.NoDoor}
+	e.control.senders = sender.Shared{
+		Source: &e.Source, Tariff: sender.Tariff{LeastCharge: config.Endpoint.LeastCharge()}, Stated: e.control.controller.Stated,
+		JoinsWait: config.Joins.Backlogged, BookExtra: e.ledger.bookExtra,
+	}
 	e.control.init(shards)
 	e.joins.Credits.NoDoor = config.NoDoor
 	e.joins.Credits.SetRate(mono.Now(), e.control.decided().Joins, false)
@@ -124,9 +106,6 @@ func New(config Config) *Edge {
 	return e
 }
 
-// Attach connects the edge to the cascade that feeds it.
-func (e *Edge) Attach(upstream Upstream) { e.upstream.Store(&upstream) }
-
 // Close stops the edge's own work. Its viewers end with the endpoint.
 func (e *Edge) Close() {
 	close(e.stop)
@@ -134,35 +113,9 @@ func (e *Edge) Close() {
 	e.register.Observe(mono.Now()) // for the lines of the last sessions
 }
 
-// fedAt returns when the edge last reached an origin and was caught up, or zero if it never has.
-func (e *Edge) fedAt() mono.Time {
-	if upstream := e.upstream.Load(); upstream != nil {
-		return (*upstream).FedAt()
-	}
-	return 0
-}
-
-func (e *Edge) fedWithin(now mono.Time, d time.Duration) bool { return now.Sub(e.fedAt()) < d }
-
-func (e *Edge) fed(now mono.Time) bool { return e.fedWithin(now, unfedAfter) }
-
-func (e *Edge) requestKeyframe(id media.StreamID, layer *cache.Track) {
-	if upstream := e.upstream.Load(); upstream != nil && layer != nil {
-		(*upstream).RequestKeyframe(id, layer.Slot())
-	}
-}
-
-// Live returns a stream's publication if it has a layer to watch, and otherwise nil.
-func (e *Edge) Live(id media.StreamID) *cache.Publication {
-	if p := e.Publication(id); p != nil && (len(p.Layers()) > 0 || p.SoundOnly()) {
-		return p
-	}
-	return nil
-}
-
 // Load returns the edge's occupancy.
 func (e *Edge) Load() signal.Load {
-	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.lastChoice(mono.Now()) || e.newcomers.lastChoice(mono.Now())}
+	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.LastChoice(mono.Now()) || e.newcomers.LastChoice(mono.Now())}
 	decided := e.control.decided()
 	// The estimate of an edge with few viewers swings by the second, and a door would compare it with another's of a moment before.
 	// One whose path is half taken knows its room, and other edges hand viewers over by it.
@@ -201,16 +154,15 @@ func (e *Edge) Choose(ctx context.Context, session string, choice signal.Choice)
 	if v == nil {
 		return errNoViewer
 	}
-	if len(choice.Layer) > 1 && len(choice.Layer) != len(v.streams) {
-		return signal.Refuse(signal.BadRequest, "%d layers for %d streams", len(choice.Layer), len(v.streams))
+	if len(choice.Layer) > 1 && len(choice.Layer) != len(v.entry.streams) {
+		return signal.Refuse(signal.BadRequest, "%d layers for %d streams", len(choice.Layer), len(v.entry.streams))
 	}
-	if len(choice.Mute) > 1 && len(choice.Mute) != len(v.streams) {
-		return signal.Refuse(signal.BadRequest, "mute has %d items for %d streams", len(choice.Mute), len(v.streams))
+	if len(choice.Mute) > 1 && len(choice.Mute) != len(v.entry.streams) {
+		return signal.Refuse(signal.BadRequest, "mute has %d items for %d streams", len(choice.Mute), len(v.entry.streams))
 	}
 	return v.change(ctx, func(now mono.Time) {
-		if choice.Serial == 0 || choice.Serial > v.choice {
-			v.choice = max(v.choice, choice.Serial)
-			v.choose(now, choice)
+		if v.sender.Choose(choice) {
+			v.plan(now)
 		}
 	})
 }

@@ -16,7 +16,9 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/liveness"
 	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/edge/source"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -84,7 +86,7 @@ func edgeWith(viewers int64, d overload.Decision) *Edge {
 	e.Attach(new(rig))
 	e.roster.taken.Store(viewers)
 	e.roster.connected.Store(viewers)
-	e.control.decision.Store(&d)
+	e.control.senders.Decide(&d)
 	return e
 }
 
@@ -97,7 +99,7 @@ func TestAnEdgeThatViewersFailToReachIsDoubtedUntilOneDoes(t *testing.T) {
 			r.endpoint.Session(grant.Session).Close()
 		}
 		testkit.Eventually(t, patience, "it is doubted", func() bool { return r.Load().Doubted })
-		if r.reach.doubted(mono.Now().Add(doubtFor)) {
+		if r.reach.Doubted(mono.Now().Add(doubtFor)) {
 			t.Error("the doubt does not lapse")
 		}
 		if r.join(t); r.Load().Doubted {
@@ -114,11 +116,11 @@ func TestAViewerThatLeavesWithoutHavingHeardCountsAsLost(t *testing.T) {
 		g := r.join(t)
 		g.say(acknowledge(1, 2), &rtcp.PictureLossIndication{MediaSSRC: g.source.SSRC})
 		testkit.Eventually(t, patience, "the feedback has come", func() bool { return r.Stats().Requests == 1 })
-		time.Sleep(unheardFor)
+		time.Sleep(liveness.UnheardFor)
 		r.play(false)
 		g.await(t, 4)
 		r.roster.all()[0].session.Close()
-		testkit.Eventually(t, patience, "it is counted", func() bool { return r.reach.lost.Load() == 1 })
+		testkit.Eventually(t, patience, "it is counted", func() bool { return r.reach.Unconfirmed() })
 	})
 }
 
@@ -168,7 +170,7 @@ func TestAStarvingEdgeSendsOnlyMediaAndTakesNoMover(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		r := newRig(t, 3)
 		g := r.join(t)
-		r.hunger.Store(int64(starvedAfter + 100*time.Millisecond))
+		r.hunger.Store(int64(source.StarvedAfter + 100*time.Millisecond))
 		r.play(false)
 		g.await(t, 4)
 		before := g.seen().reports
@@ -190,7 +192,7 @@ func TestAMoverWithNoPictureHearsNothingOnceTheFeedStops(t *testing.T) {
 		r.cutAt.Store(int64(mono.Now()))
 		before := g.seen().reports
 		// One may be on its way, and one more brings the last news.
-		if time.Sleep(starvedAfter); g.seen().reports > before+2 {
+		if time.Sleep(source.StarvedAfter); g.seen().reports > before+2 {
 			t.Errorf("%d more heartbeats came", g.seen().reports-before)
 		}
 		r.cutAt.Store(0)
@@ -214,12 +216,15 @@ func TestAnEdgeThatHearsNobodyGoesSilentSooner(t *testing.T) {
 			g.loop.Do(func(mono.Time) { g.peer.Abandon() })
 		}
 		r.play(false)
-		time.Sleep(unansweredDoubt)
+		time.Sleep(liveness.UnansweredDoubt)
 		testkit.Eventually(t, patience, "it doubts itself", func() bool { return r.Load().Doubted })
 		for _, v := range r.roster.all() {
 			silentAfter := make(chan time.Duration)
-			v.session.Do(func(mono.Time) { silentAfter <- v.reports.last.Sub(v.liveness.unanswered) })
-			if d := <-silentAfter; d > (unansweredDoubt+unansweredSilence)/2 {
+			v.session.Do(func(mono.Time) {
+				_, reportedAt := v.sender.SentAt()
+				silentAfter <- reportedAt.Sub(v.sender.Acks().Unanswered)
+			})
+			if d := <-silentAfter; d > (liveness.UnansweredDoubt+liveness.UnansweredSilence)/2 {
 				t.Errorf("heartbeats went on for %v", d)
 			}
 		}
@@ -262,7 +267,7 @@ func TestRepairsAreBoundedAndNeverGoUpstream(t *testing.T) {
 		for range 300 {
 			g.say(&rtcp.TransportLayerNack{MediaSSRC: g.source.SSRC, Nacks: []rtcp.NackPair{{PacketID: first.SequenceNumber, LostPackets: math.MaxUint16}}})
 		}
-		g.await(t, 2+int(firstRepairs/repairCost))
+		g.await(t, 2+firstRepairs)
 		time.Sleep(300 * time.Millisecond)
 		if packets := g.seen().packets; len(packets) > 70 || packets[2].SSRC != g.source.RTX || r.wanted.Load() > 1 {
 			t.Errorf("%d packets came, and %d keyframes were asked for", len(packets), r.wanted.Load())

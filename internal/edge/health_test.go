@@ -5,39 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/sim/virtual"
-	"spillway.example/spillway/lab/link"
 )
-
-func TestAViewerInTroubleIsCounted(t *testing.T) {
-	mix, dead := []camera{fullGame, thinCam}, link.Settings{Delay: 20 * ms, Rate: 5 * link.Kbit, Queue: 200 * ms}
-	for name, c := range map[string]struct {
-		sitting
-		frozen, tooThin bool
-	}{
-		"a clear link":             {sitting{cameras: mix, link: clearLink}, false, false},
-		"a link for the lowest":    {sitting{cameras: mix, link: thinLink(1500)}, false, false},
-		"a link below the lowest":  {sitting{cameras: mix, link: thinLink(600)}, false, true},
-		"a link that all but dies": {sitting{cameras: mix, link: clearLink, later: dead}, true, false}, // whether it is also too thin is moot,
-	} {
-		var samples, frozen, tooThin int
-		c.browser = true
-		c.play(1, func(r *theatre) {
-			if r.now.Sub(r.began) < sittingLength-3*time.Second {
-				return
-			}
-			samples++
-			if r.v.health.frozen(r.now) {
-				frozen++
-			}
-			if r.v.health.tooThin.Load() {
-				tooThin++
-			}
-		})
-		if 2*frozen > samples != c.frozen || !c.frozen && 2*tooThin > samples != c.tooThin {
-			t.Errorf("%s: of %d ms it was frozen in %d and too thin in %d", name, samples, frozen, tooThin)
-		}
-	}
-}
 
 func TestAStreamWhoseFramesStopIsOffAirAndFreezesNobody(t *testing.T) {
 	t.Parallel()
@@ -47,7 +15,7 @@ func TestAStreamWhoseFramesStopIsOffAirAndFreezesNobody(t *testing.T) {
 		if !r.OnAir(game) {
 			t.Error("it is off air from the start")
 		}
-		time.Sleep(offAirAfter)
+		time.Sleep(3 * time.Second)
 		if stats := r.Stats(); r.OnAir(game) || r.Live(game) == nil || stats.Viewers != 1 || stats.Frozen != 0 {
 			t.Errorf("on air: %v, with %+v", r.OnAir(game), stats)
 		}

@@ -4,12 +4,9 @@ import (
 	"slices"
 	"testing"
 
-	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/edge/cache"
-	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
@@ -92,56 +89,6 @@ func TestAnEdgeWithSomeOfTheStreamsSeatsAViewerOnlyAsALastResort(t *testing.T) {
 		r.lacked.Store("game")
 		if _, _, err := r.watchBoth(t, true); err == nil || signal.AsRefusal(err).Partial {
 			t.Errorf("one who would get nothing is told %v", err)
-		}
-	})
-}
-
-func TestSoundThatAViewerDoesNotTakeKeepsItAtNoEdge(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		r := newRig(t, 1)
-		r.play(true)
-		id := request("", "game").Streams[0]
-		v := &viewer{edge: r.Edge, streams: []stream{{id: media.StreamID{Broadcast: request("").Broadcast, Stream: id.Stream}}}}
-		now := r.Publication(v.streams[0].id).LiveAt()
-		if v.streams[0].served = now; !v.getsSome(now) {
-			t.Error("one whose picture moves gets nothing")
-		}
-		if v.streams[0].served = now.Add(-arrivesWithin); v.getsSome(now) {
-			t.Error("one that is sent nothing gets something")
-		}
-		if v.streams[0].sound = new(sound); !v.getsSome(now) {
-			t.Error("one that takes the sound gets nothing")
-		}
-	})
-}
-
-func TestAStreamOfSoundAloneKeepsNoMuteViewerAtAnEdge(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		r, talk := newRig(t, 1), media.StreamID{Broadcast: "cup", Stream: "talk"}
-		now := mono.Now()
-		r.Begin(talk)
-		r.Frame(now, talk, &media.Frame{Track: media.Audio, Codec: media.Opus, Alone: true, Position: media.Second})
-		v := &viewer{edge: r.Edge, streams: []stream{{id: talk, frames: cache.NewCursor(now, &r.Store, talk, nil)}}}
-		if v.follow(); v.getsSome(now) {
-			t.Error("one without a line for the sound gets something")
-		}
-		if v.streams[0].sound = new(sound); !v.getsSome(now) {
-			t.Error("one that takes the sound gets nothing")
-		}
-	})
-}
-
-func TestAHandOverForALackAsksTheHeirForThatStream(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		r := newRig(t, 1)
-		r.lacked.Store("cam")
-		v := &viewer{edge: r.Edge, streams: []stream{{id: media.StreamID{Broadcast: "cup", Stream: "cam"}}}}
-		v.migration.plan.forLack = true
-		if lags := v.lags(mono.Now()); lags[0] != 0 {
-			t.Errorf("the heir is asked to keep up with %v", lags)
 		}
 	})
 }

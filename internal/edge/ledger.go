@@ -56,7 +56,7 @@ func (l *ledger) admitMigration(now mono.Time, asksAgain bool, offerGap time.Dur
 // book takes the room that a viewer needs to start, on its lowest layers if no more fits, or returns a *signal.Refusal.
 // The next sample gives it back if the viewer is not seated.
 func (l *ledger) book(v *viewer) error {
-	seat := v.demand.sample()
+	seat := v.sample()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.spare.Admits(seat.Moved, l.booked) {
@@ -64,7 +64,7 @@ func (l *ledger) book(v *viewer) error {
 	}
 	if !l.spare.Admits(false, l.booked.Plus(seat.Booking())) {
 		seat.Steps = overload.Bottom
-		v.demand.steps.Store(overload.Bottom)
+		v.sender.Lower(overload.Bottom)
 	}
 	l.booked = l.booked.Plus(seat.Booking())
 	return nil

@@ -32,10 +32,10 @@ func (e *Edge) priceOf(wanted part) (price overload.Rate) {
 		return price
 	}
 	if layers := p.Layers(); wanted.video && len(layers) > 0 {
-		price = e.tariff.track(layers[0], 0)
+		price = e.control.senders.Tariff.Track(layers[0], 0)
 	}
 	if wanted.audio {
-		price = price.Plus(e.tariff.track(p.Audio(), 0))
+		price = price.Plus(e.control.senders.Tariff.Track(p.Audio(), 0))
 	}
 	return price
 }
@@ -114,7 +114,7 @@ func (r *roster) charge(v *viewer) {
 	defer c.mu.Unlock()
 	var taken, connected overload.Rate
 	if v.seating.seated.Load() {
-		taken = v.demand.price()
+		taken = v.sender.Price()
 	}
 	if v.seating.confirmed.Load() {
 		connected = taken

@@ -7,6 +7,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/cover"
 )
 
 // A viewer who wants other streams may open a second session on the seat of its first, even on a full edge.
@@ -34,7 +35,7 @@ func (e *Edge) replaceable(session string) *viewer {
 		return nil
 	}
 	if last := old.overlap.Load(); last != nil && e.lives(last.partner) {
-		if partner := e.roster.find(last.partner); last.endsAt == 0 || partner == nil || partner.demand.connected.Load() {
+		if partner := e.roster.find(last.partner); last.endsAt == 0 || partner == nil || partner.seating.connected.Load() {
 			return nil
 		}
 	}
@@ -77,7 +78,7 @@ func (v *viewer) partnerWith(old *viewer) {
 	old.entry.replacement = v
 	v.overlap.Store(&overlap{partner: old.session.ID()})
 	old.beginOverlap(&overlap{v.session.ID(), mono.Now().Add(signal.LongestOverlap)})
-	old.session.Do(func(mono.Time) { old.migration.cover.Changed() })
+	old.session.Do(func(mono.Time) { old.cover.Changed() })
 }
 
 // beginOverlap has the older session ended in time, unless the viewer has ended the newer.
@@ -113,11 +114,9 @@ func (v *viewer) describeOverlap() backup.Overlap {
 
 // followPartner lets a drain hand a stock client's session to a backup at which only its partner's seat is left for it.
 func (v *viewer) followPartner(now mono.Time) {
-	const partnerLeavesWithin = frameEndWait + loweringWait + handOverWithin
-	o, m := v.overlap.Load(), &v.migration
-	if o != nil && !m.follows && (o.endsAt != 0 || now.Sub(v.demand.came) < signal.LongestOverlap) && !v.canAskAgain(now) {
-		m.follows = true
-		m.cover.SharesSeat(o.partner, now.Add(partnerLeavesWithin))
+	const partnerLeavesWithin = cover.LongestHandOver + handOverWithin
+	if o := v.overlap.Load(); o != nil && (o.endsAt != 0 || now.Sub(v.sender.Arrival().At) < signal.LongestOverlap) {
+		v.cover.FollowPartner(now, o.partner, now.Add(partnerLeavesWithin))
 	}
 }
 

@@ -31,6 +31,19 @@ var (
 	}
 )
 
+const ms = time.Millisecond
+
+// The sender's own times and limits, as a viewer sees them.
+const (
+	firstRepairs, repairsPerPacket = 64, 0.35
+	heartbeatAfter, lullAfter      = 150 * ms, 250 * ms
+	secondOpinion, tailWait        = 150 * ms, 500 * ms
+	frozenAfter, planEvery         = 1500 * ms, 150 * ms
+)
+
+// So many viewers in a row must be lost for an edge to doubt its reach, which it then does for so long.
+const lostInARow, doubtFor = 5, 6 * time.Second
+
 // patience is how long a condition may take on a busy machine.
 const patience = 20 * time.Second
 
@@ -84,7 +97,7 @@ func (r *rig) play(key bool) {
 // markConnected has the edge count every granted offer as connected.
 func (r *rig) markConnected() {
 	for _, v := range r.roster.all() {
-		v.demand.connected.Store(true)
+		v.seating.connected.Store(true)
 		r.roster.confirm(v)
 	}
 }

@@ -47,7 +47,7 @@ func (r *roster) enter(v *viewer, open func() error) error {
 	if r.bySession == nil {
 		r.bySession = map[string]*viewer{}
 	}
-	place := sort.Search(len(r.viewers), func(i int) bool { return r.viewers[i].demand.since > v.demand.since })
+	place := sort.Search(len(r.viewers), func(i int) bool { return r.viewers[i].sender.Arrival().Since > v.sender.Arrival().Since })
 	r.viewers, r.bySession[v.session.ID()] = slices.Insert(r.viewers, place, v), v
 	return nil
 }
@@ -83,7 +83,7 @@ func (r *roster) hold(v *viewer, limit int) bool {
 
 // confirm counts a viewer's seat as more than a reservation, if it holds one and has connected.
 func (r *roster) confirm(v *viewer) {
-	if v.seating.seated.Load() && v.demand.connected.Load() && !v.seating.confirmed.Swap(true) && v.seating.seat.connected.Add(1) == 1 {
+	if v.seating.seated.Load() && v.seating.connected.Load() && !v.seating.confirmed.Swap(true) && v.seating.seat.connected.Add(1) == 1 {
 		r.connected.Add(1)
 	}
 	r.charge(v)

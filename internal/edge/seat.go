@@ -2,14 +2,10 @@ package edge
 
 import (
 	"sync/atomic"
-	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/liveness"
 )
-
-// A viewer that owes no feedback is sent ICE checks once it has been silent for checkAfter, one every checkEvery.
-// Left alone, a stock client may speak only every 5 s.
-const checkAfter, checkEvery = 400 * time.Millisecond, 150 * time.Millisecond
 
 // seat is a viewer's place at the edge. A session shares it with the one that replaces it.
 // It is taken while either holds it, and a session holds it unless an answer is overdue: its handshake, or else see keepSeat.
@@ -23,31 +19,21 @@ type seat struct {
 type seating struct {
 	seat       *seat
 	number     int         // of the seat, which is its turn to move if the edge dies
-	claimUntil mono.Time   // zero unless it has connected and waits for a seat
+	claimUntil mono.Time   // while it is awaitingSeat
 	seated     atomic.Bool // it is one of the seat's holders
 	confirmed  atomic.Bool // it is one of the seat's connected holders
 	played     atomic.Bool // here or, by its ticket, elsewhere
+	connected  atomic.Bool // its state is no longer offered
+	displaced  atomic.Bool // it is silent, and the control loop has found that others need what it was being sent
 }
 
-// checks are the ICE checks that a silent viewer is sent.
-type checks struct {
-	first, last mono.Time // first is zero if the viewer has been heard since
-	ignored     bool      // it has let them all go by, and yet was there
-}
-
-// checkable is the part of a transport.Conn that tells whether a viewer is there.
-type checkable interface {
-	Heard() mono.Time
-	Check()
-	AnswersChecks() bool
-}
-
-// keepSeat frees the seat of a viewer that has answered neither media nor checks for unansweredSilence,
+// keepSeat frees the seat of a viewer that has answered neither media nor checks for too long,
 // and takes one again once it is heard. It reports false if none is left for a viewer of its standing.
-func (v *viewer) keepSeat(now mono.Time, conn checkable) bool {
-	owesFeedback := v.liveness.feedbacks > 0 && conn.Heard() < v.liveness.unanswered
-	ignoresMedia := owesFeedback && now.Sub(v.liveness.unanswered) > unansweredSilence
-	if v.liveness.checks.overdue(now, conn, owesFeedback && (v.client.overlaps || !ignoresMedia)) || ignoresMedia {
+func (v *viewer) keepSeat(now mono.Time, conn liveness.Checkable) bool {
+	acks := v.sender.Acks()
+	owesFeedback := acks.Count > 0 && conn.Heard() < acks.Unanswered
+	ignoresMedia := owesFeedback && now.Sub(acks.Unanswered) > liveness.UnansweredSilence
+	if v.checks.Overdue(now, conn, owesFeedback && (v.client.overlaps || !ignoresMedia)) || ignoresMedia {
 		v.edge.roster.release(v)
 		return true
 	}
@@ -58,27 +44,4 @@ func (v *viewer) keepSeat(now mono.Time, conn checkable) bool {
 		v.seating.played.Store(true)
 	}
 	return true
-}
-
-// overdue sends a check if one is due, and reports whether the answer is too late.
-// A client that is known to ignore checks has until it would have checked its own consent.
-func (c *checks) overdue(now mono.Time, conn checkable, needless bool) bool {
-	heard := conn.Heard()
-	if c.first != 0 && heard >= c.first {
-		if heard.Sub(c.first) > unansweredSilence {
-			c.ignored = true
-			conn.Check() // it may only have been cut off
-		}
-		c.first = 0
-	}
-	if silence := now.Sub(heard); !needless && silence > checkAfter && now.Sub(c.last) >= checkEvery && (c.first == 0 || silence < unansweredLimit) {
-		conn.Check()
-		if c.last = now; c.first == 0 {
-			c.first = now
-		}
-	}
-	if c.ignored && !conn.AnswersChecks() {
-		return c.first != 0 && now.Sub(c.first) > unansweredLimit
-	}
-	return c.first != 0 && now.Sub(c.first) > unansweredSilence
 }

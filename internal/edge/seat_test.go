@@ -9,16 +9,14 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/edge/bwe"
+	"spillway.example/spillway/internal/edge/liveness"
 	"spillway.example/spillway/internal/edge/overload"
-	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
 // quietPeer is a client in virtual time that sends no feedback.
 type quietPeer struct {
-	nowhere
 	now, heard, answerAt mono.Time
 	deaf, gone, answered bool // to checks; for now
 }
@@ -50,7 +48,8 @@ func (p *quietPeer) stay(v *viewer, d, speaks time.Duration) (seated time.Durati
 }
 
 func quietViewer(e *Edge) (*viewer, *quietPeer) {
-	return newViewer(e, request("", "game"), trialOffer), &quietPeer{now: mono.Start, heard: mono.Start}
+	e.control.senders.Source = &e.Source
+	return newViewer(e, request("", "game"), testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{h264Line})))), &quietPeer{now: mono.Start, heard: mono.Start}
 }
 
 func TestAViewerThatSendsNoFeedbackHoldsItsSeatExactlyWhileItIsThere(t *testing.T) {
@@ -95,25 +94,6 @@ func TestOnlyAViewerThatHasPlayedTakesAKeptSeatWhenItIsHeard(t *testing.T) {
 	}
 }
 
-func TestSoundThatNeedsNoFeedbackIsNotUnanswered(t *testing.T) {
-	var e Edge
-	e.control.init(1)
-	e.Begin(game)
-	opus := dial.Line{Audio: true, Formats: []dial.Format{{Name: "opus", PayloadType: 111}}}
-	v := newViewer(&e, request("", "game"), testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{h264Line, opus}))))
-	v.shard, v.link, v.liveness.feedbacks = new(shardState), bwe.NewLink(mono.Start, 1, true), regularFeedback
-	e.Frame(mono.Start, game, &media.Frame{Track: media.Audio, Codec: media.Opus, Key: true, Position: media.Second, Payloads: [][]byte{{1}}})
-	v.follow()
-	v.gather(mono.Start)
-	p := &quietPeer{heard: mono.Start.Add(-ms)}
-	if v.send(mono.Start, p); v.progress.sent == 0 {
-		t.Fatal("nothing was sent")
-	}
-	if ignored := v.ignoredFor(mono.Start.Add(4*time.Second), p.heard); ignored != 0 {
-		t.Errorf("it counts as having ignored media for %v", ignored)
-	}
-}
-
 func TestAChecksAnswerKeepsTheSeatOfARealPeer(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
@@ -129,9 +109,9 @@ func TestAChecksAnswerKeepsTheSeatOfARealPeer(t *testing.T) {
 		})
 		g.loop.Do(func(now mono.Time) { g.peer = dial.NewPeer(now, local, answer, dial.Options{}, g.loop.Wire(g), g) })
 		g.await(t, 2)
-		time.Sleep(checkAfter + unansweredSilence)
+		time.Sleep(liveness.CheckAfter + liveness.UnansweredSilence)
 		for range 2 {
-			time.Sleep(checkAfter)
+			time.Sleep(liveness.CheckAfter)
 			testkit.Eventually(t, patience, "it holds its seat", func() bool { return r.roster.len() == 1 })
 		}
 		g.loop.Do(func(mono.Time) { g.peer.Abandon() })

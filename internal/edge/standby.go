@@ -7,14 +7,18 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
-	"spillway.example/spillway/internal/edge/cache"
-	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/edge/overload"
-	"spillway.example/spillway/internal/media/repair"
+	"spillway.example/spillway/internal/edge/sender"
+	"spillway.example/spillway/internal/edge/source"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
-// This file is an edge's side as the backup of other edges' sessions. migration.go has its side as an owner.
+// This file is an edge's side as the backup of other edges' sessions. Package cover has its side as an owner.
+
+// A backup that has reached no origin for feedLostAfter is handed no session. When all edges lose their feed
+// together, each has heard that of its backups before it would hand over at source.StarvedAfter.
+const feedLostAfter = source.StarvedAfter / 2
 
 // A migration waits this long for room, if its client is a stock one or ours.
 const stockRoomWait, ownRoomWait = 2 * time.Second, 200 * time.Millisecond
@@ -25,9 +29,9 @@ const ownTurnWait = 1400 * time.Millisecond
 
 // Condition implements backup.Edge. It counts the room in sessions like those that the edge backs up.
 func (e *Edge) Condition() backup.Condition {
-	now, seated, price := mono.Now(), e.roster.seated(), e.backedUp.price.load()
+	now, seated, price := mono.Now(), e.roster.seated(), e.backedUp.price.Load()
 	viewers := seated.Viewers
-	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.fedWithin(now, feedLostAfter) && !e.reach.doubted(now)}
+	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.FedWithin(now, feedLostAfter) && !e.reach.Doubted(now)}
 	if e.roomForMigration(price) == nil {
 		condition.Room = min(e.migrationLimit(), e.control.decided().RoomFor(true, seated, price).Viewers) - viewers
 		condition.Lasting = e.lastingRoom(condition.Room, viewers)
@@ -126,7 +130,7 @@ func (s standby) seat(m backup.Migration) error {
 		}
 	}
 	v := s.viewer(m)
-	if v.hadBetterAskAgain() {
+	if v.cover.HadBetterAskAgain() {
 		return errors.New("the last edge may have sent the only keyframe for a long time")
 	}
 	if partner := e.roster.find(m.Overlap.Partner); partner != nil {
@@ -165,63 +169,36 @@ func (s standby) resume(m backup.Migration, handler transport.Handler) error {
 		return errors.New("the session's keys did not come")
 	}
 	s.Renominate(m.Renomination)
-	return s.Session.TakeOver(*m.Secrets, transport.Counts{Packets: m.Sealed, Reports: m.Reports + uint32(jump(m))}, m.Viewer, handler)
+	return s.Session.TakeOver(*m.Secrets, transport.Counts{Packets: m.Sealed, Reports: m.Reports + uint32(m.Jump())}, m.Viewer, handler)
 }
 
-// jump returns how far above the indexes in its state a migrated session goes on. An edge that has handed it over used no higher ones.
-func jump(m backup.Migration) repair.Seq {
-	if m.HandedOver {
-		return 0
-	}
-	return lease.Jump
-}
-
-// trackJump is jump for one track. The last edge used no index of a track that rests.
-func trackJump(m backup.Migration, rests bool) repair.Seq {
-	if rests {
-		return 0
-	}
-	return jump(m)
-}
-
-// viewer returns one that goes on above every index, and after every frame, that the last owner can have sent.
+// viewer returns one that goes on where the last owner has stopped.
 func (s standby) viewer(m backup.Migration) *viewer {
-	e := s.edge
+	e, moved := s.edge, s.viewing.Request.Moved
 	v := newViewer(e, s.viewing.Request, &s.viewing.Offer)
-	v.session, v.choice, v.entry.serial = s.Session, m.Choice, e.serials.next()
+	v.session, v.entry.serial = s.Session, e.serials.next()
 	v.visit.Visit = s.visit(v, m)
 	v.visit.superseded.Store(m.Overlap.EndsIn > 0)
 	v.client.eager = true // its handshake is long over
-	v.migration.inherited = true
-	v.migration.cover.Inherit(m)
-	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers
-		v.migration.capacity, v.migration.unmeasured, v.migration.continuing = m.Capacity, m.Unmeasured, true
-	}
-	v.migration.renewal = m.Renewal
-	v.migration.changes.Store(m.Changes.Dates(m.StatedAt))
-	v.migration.renewed, v.migration.awaitsKeys = m.Renewed, true
-	v.playout.Inherit()
-	v.askForDelay(v.playout.Delay())
-	for i, was := range m.Streams {
-		stream := &v.streams[i]
-		stream.wanted, stream.muted, stream.jumped, stream.inherited = was.Layer, was.Muted, !m.HandedOver, was.Timestamps
-		stream.jumpUnreported, stream.carried = stream.jumped, was.Carried
-		stream.frames = cache.MigratedCursor(m.StoppedAt, &e.Store, stream.id, was.Place, m.HandedOver)
-		stream.videoRests = was.VideoRests
-		stream.video.Continue(was.Video, trackJump(m, was.VideoRests))
-		if stream.sound != nil {
-			stream.sound.rests = was.AudioRests
-			stream.sound.track.Continue(was.Audio, trackJump(m, was.AudioRests))
+	v.seating.played.Store(true)
+	v.cover.Inherit(m)
+	v.sender.Restore(m)
+	v.begin(sender.Arrival{
+		At: mono.Now(), Moved: true,
+		Fresh: !moved && overload.IsFresh(time.Duration(m.History.Watched)*time.Millisecond+m.StoppedAt.Sub(m.StatedAt)),
+		// Evening out ends the sessions of viewers that have moved before. A migration does not show that a client would come back.
+		Stays: !moved && !v.client.overlaps,
+	}, nil)
+	return v
+}
+
+// KeepsUp implements backup.Edge.
+func (e *Edge) KeepsUp(d *backup.Description, lags []time.Duration) bool {
+	const hidden = 300 * time.Millisecond // by a viewer's buffer
+	for i, lag := range lags[:min(len(lags), len(d.Streams))] {
+		if lag >= 0 && e.Lag(mono.Now(), media.StreamID{Broadcast: d.Broadcast, Stream: d.Streams[i]}) > lag+hidden {
+			return false
 		}
 	}
-	v.account.Continue(m.Numbered + trackJump(m, v.numbersRest()))
-	v.seating.played.Store(true)
-	v.demand.migrating.Store(true)
-	// Evening out ends the sessions of viewers that have moved before. A migration does not show that a client would come back.
-	v.demand.stays = !v.client.overlaps && !s.viewing.Request.Moved
-	v.demand.fresh = !s.viewing.Request.Moved && overload.IsFresh(time.Duration(m.History.Watched)*time.Millisecond+m.StoppedAt.Sub(m.StatedAt))
-	v.demand.open(mono.Now(), true, e.control.decided().Lowered > 0)
-	v.follow()
-	v.demand.state(v.streams, 0)
-	return v
+	return true
 }

@@ -19,7 +19,7 @@ func TestALateShardPassesOverASurplusViewerUntilItIsOnTime(t *testing.T) {
 			r.stop = make(chan struct{})
 			g := r.join(t)
 			v := r.roster.all()[0]
-			v.demand.surplus.Store(surplus)
+			v.sender.SetSurplus(surplus)
 
 			frames, served := 1, false
 			testkit.Eventually(t, patience, "a tick is late", func() bool {
@@ -30,8 +30,9 @@ func TestALateShardPassesOverASurplusViewerUntilItIsOnTime(t *testing.T) {
 					time.Sleep(pressure.OverdueLag + pressure.LateLag)
 					// The shard ticks before it opens its mail again.
 					v.session.Do(func(mono.Time) {
-						served = v.progress.sent > stalledAt
-						late <- v.receiver.conn.Late() > pressure.OverdueLag
+						sentAt, _ := v.sender.SentAt()
+						served = sentAt > stalledAt
+						late <- v.conn.Late() > pressure.OverdueLag
 					})
 				})
 				select {
@@ -60,8 +61,8 @@ func TestTheControllersChoicesReachTheViewers(t *testing.T) {
 		r.sampleViewers(mono.Now())
 		r.control.sample.Viewers[0].Steps, r.control.sample.Viewers[0].Surplus = 1, true
 		r.carryOut(r.control.controller.Idle(1))
-		if d := &r.roster.all()[0].demand; d.lowered() != 1 || !d.surplus.Load() {
-			t.Errorf("the viewer is lowered by %d, and surplus: %v", d.lowered(), d.surplus.Load())
+		if tx := &r.roster.all()[0].sender; tx.Lowered() != 1 || !tx.Surplus() {
+			t.Errorf("the viewer is lowered by %d, and surplus: %v", tx.Lowered(), tx.Surplus())
 		}
 	})
 }

@@ -58,20 +58,20 @@ func (r *reservations) stalled(now mono.Time) bool {
 func (v *viewer) arrive(now mono.Time) bool {
 	e := v.edge
 	v.succeed()
-	v.demand.connected.Store(true)
+	v.seating.connected.Store(true)
 	v.entry.join.Store(nil)
-	e.serials.update(v.entry.serial, v.demand.connected.Load)
-	if !v.migration.inherited { // only a handshake shows that the viewer hears the edge
-		e.reach.confirm()
+	e.serials.update(v.entry.serial, v.seating.connected.Load)
+	if !v.cover.Inherited() { // only a handshake shows that the viewer hears the edge
+		e.reach.Confirm()
 	}
 	limit := v.arrivalLimit(v.seating.played.Load())
 	if v.seating.seated.Load() || v.takeSeat(limit-int(e.reservations.claims.Load())) {
 		e.roster.confirm(v)
+		v.becomeServing()
 		return true
 	}
-	v.seating.claimUntil = now.Add(claimLimit)
-	if e.roster.connectedSeats()+int(e.reservations.claims.Add(1)) > limit {
-		v.endClaim()
+	if e.roster.connectedSeats()+v.becomeAwaitingSeat(now) > limit {
+		v.becomeRefused()
 		return false
 	}
 	return true
@@ -89,9 +89,9 @@ func (v *viewer) takeSeat(limit int) bool {
 func (v *viewer) arrivalLimit(played bool) int {
 	e := v.edge
 	decided, seated := e.control.decided(), e.roster.seated()
-	limit := min(e.limit(played), decided.Movers.For(seated, v.demand.price()).Viewers)
+	limit := min(e.limit(played), decided.Movers.For(seated, v.sender.Price()).Viewers)
 	if !played {
-		limit = min(limit, decided.RoomFor(false, seated, v.demand.price()).Viewers)
+		limit = min(limit, decided.RoomFor(false, seated, v.sender.Price()).Viewers)
 	}
 	return limit
 }
@@ -102,7 +102,7 @@ func (v *viewer) awaitSeat(now mono.Time, conn *transport.Conn) mono.Time {
 		conn.Close()
 		return mono.Never
 	}
-	v.report(now, conn)
+	v.sender.Report(now, conn)
 	return now.Add(lookEvery)
 }
 
@@ -116,24 +116,15 @@ func (v *viewer) pursueClaim(now mono.Time) bool {
 	if !v.takeSeat(v.arrivalLimit(v.seating.played.Load() || expired)) {
 		return !expired
 	}
-	v.endClaim()
-	v.demand.displaced.Store(false)
+	v.becomeServing()
+	v.seating.displaced.Store(false)
 	return true
-}
-
-// endClaim ends the viewer's claim, if it has one. If that brought no seat, its ticket gives it no seat of a moved viewer either.
-func (v *viewer) endClaim() {
-	if v.seating.claimUntil != 0 {
-		v.seating.claimUntil = 0
-		v.edge.reservations.claims.Add(-1)
-		v.edge.serials.update(v.entry.serial, v.seating.seated.Load)
-	}
 }
 
 // lapse gives back what the viewer's offer has reserved, unless it has connected.
 func (v *viewer) lapse() {
 	if v.entry.join.Swap(nil) != nil {
-		v.edge.serials.update(v.entry.serial, v.demand.connected.Load)
+		v.edge.serials.update(v.entry.serial, v.seating.connected.Load)
 		v.edge.roster.release(v)
 	}
 }
@@ -145,10 +136,10 @@ func (e *Edge) sweepOffers(now mono.Time) {
 	var lapsed bool
 	var unseated []*viewer
 	e.roster.each(func(v *viewer) {
-		if v.demand.connected.Load() {
+		if v.seating.connected.Load() {
 			return
 		}
-		age := now.Sub(v.demand.came)
+		age := now.Sub(v.sender.Arrival().At)
 		if join := v.entry.join.Load(); join != nil && v.seating.seated.Load() {
 			if reserved++; age > connectWithin || age > overdueAfter && !join.Begun() {
 				overdue, lapsed = overdue+1, lapsed || age > connectWithin && !join.Begun()
@@ -156,7 +147,7 @@ func (e *Edge) sweepOffers(now mono.Time) {
 		}
 		if age > connectWithin {
 			v.lapse()
-			v.abortIfBypassed(now)
+			v.cover.AbortIfBypassed(now, v.session)
 		}
 		if !v.seating.seated.Load() {
 			unseated = append(unseated, v)

@@ -61,7 +61,7 @@ func TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem(t *testing.T) {
 		}
 		d := r.control.controller.Idle(1)
 		d.Movers = overload.Room{Viewers: c.carried, Limit: signal.Processor}
-		r.control.decision.Store(&d)
+		r.control.senders.Decide(&d)
 		seated := 0
 		for _, v := range offered {
 			if v.arrive(mono.Now()) {
@@ -148,24 +148,24 @@ func TestReservationsAreKeptAndOnlyConnectedViewersFillAnEdge(t *testing.T) {
 				now, connected := mono.Now(), 0
 				r.sweepOffers(now)
 				for _, v := range r.roster.all() {
-					switch has := v.demand.connected.Load(); {
+					switch has := v.seating.connected.Load(); {
 					case has && random.IntN(100) == 0:
-						v.endClaim()
+						v.becomeClosed()
 						r.roster.remove(v)
 					case !has && random.IntN(60) == 0 && !v.arrive(now):
-						if r.roster.remove(v); kinds[v] == reserving && now.Sub(v.demand.came) <= connectWithin {
-							t.Fatalf("seed %d: an offer that connects after %v is ended", seed, now.Sub(v.demand.came))
+						if r.roster.remove(v); kinds[v] == reserving && now.Sub(v.sender.Arrival().At) <= connectWithin {
+							t.Fatalf("seed %d: an offer that connects after %v is ended", seed, now.Sub(v.sender.Arrival().At))
 						}
 					}
 				}
 				for _, v := range r.roster.all() {
-					if v.seating.claimUntil != 0 {
+					if v.state == awaitingSeat {
 						claims++
 					}
-					if v.seating.claimUntil != 0 && !v.pursueClaim(now) {
-						v.endClaim()
+					if v.state == awaitingSeat && !v.pursueClaim(now) {
+						v.becomeClosed()
 						r.roster.remove(v)
-					} else if v.demand.connected.Load() {
+					} else if v.seating.connected.Load() {
 						connected++
 					}
 				}
@@ -223,7 +223,7 @@ func TestOffersWithoutASeatConnectOnlyAsFarAsThePathIsProven(t *testing.T) {
 		earlier.Demand[steps] = overload.Rate{Bits: 1e6, Packets: 100}
 	}
 	d := new(overload.Controller).Step(mono.Start.Add(time.Minute), &overload.Sample{Span: overload.Interval, Shards: make([]overload.Shard, 1), Viewers: []overload.Viewer{earlier}})
-	r.control.decision.Store(&d)
+	r.control.senders.Decide(&d)
 	for _, v := range offered {
 		v.arrive(mono.Now())
 	}

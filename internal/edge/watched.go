@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/edge/sender"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -44,7 +45,7 @@ func (e *Edge) capacity() int {
 
 // streamCounts counts the backed-up sessions that need each stream. Its zero value is empty.
 type streamCounts struct {
-	price sharedRate // of an average one
+	price sender.AtomicRate // of an average one
 
 	mu       sync.Mutex
 	all      int
@@ -59,9 +60,7 @@ func (e *Edge) holdStreams(d *backup.Description) (release func()) {
 		parts[i] = part{media.StreamID{Broadcast: d.Broadcast, Stream: stream}, i < len(parts)-d.NoVideo, i < len(parts)-d.NoAudio}
 	}
 	for _, id := range e.backedUp.add(parts, 1) {
-		if upstream := e.upstream.Load(); upstream != nil {
-			(*upstream).Subscribe(id)
-		}
+		e.Subscribe(id)
 	}
 	return sync.OnceFunc(func() { e.backedUp.add(parts, -1) })
 }
@@ -98,7 +97,7 @@ func (c *streamCounts) reprice(priceOf func(part) overload.Rate) {
 	for p, sessions := range parts {
 		sum.replace(new(overload.Rate), priceOf(p).Times(float64(sessions)))
 	}
-	c.price.store(sum.sum().Times(1 / float64(all)))
+	c.price.Store(sum.sum().Times(1 / float64(all)))
 }
 
 // releasingWatcher lets go of a standby's streams when it closes.

@@ -15,6 +15,7 @@ import (
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/source"
 	"spillway.example/spillway/internal/origin"
 	"spillway.example/spillway/internal/packager"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -117,7 +118,7 @@ func (n *Node) startRole(role fleet.Role) error {
 	return nil
 }
 
-var _ edge.Sided = (*cascade.Node)(nil)
+var _ source.Sided = (*cascade.Node)(nil)
 
 var tiers = map[fleet.Role]cascade.Tier{fleet.Origin: cascade.Origin, fleet.Relay: cascade.Relay, fleet.Edge: cascade.Edge, fleet.Packager: cascade.Edge}
 

@@ -10,6 +10,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/media/repair"
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
@@ -50,6 +51,14 @@ type Migration struct {
 	ward        *ward
 	proposals   proposals
 	passOnUntil mono.Time // zero if this edge has heard the viewer
+}
+
+// Jump returns how far above the indexes in its state the session goes on. An edge that has handed it over used no higher ones.
+func (m Migration) Jump() repair.Seq {
+	if m.HandedOver {
+		return 0
+	}
+	return lease.Jump
 }
 
 // accept takes over the sessions that another edge gives to this one.

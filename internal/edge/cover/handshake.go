@@ -1,0 +1,70 @@
+package cover
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/rtc/transport"
+)
+
+// A stock client finishes its handshake only once every backup that may act on the session has its keys. If the edge fails at any
+// moment, a backup can then either go on with the session or abort its handshake. See journal/bugs/edge-dies-in-a-handshake.md.
+
+const (
+	// keyingWait is how long a handshake waits for a backup that is in no pact with the edge.
+	keyingWait = 250 * time.Millisecond
+	// longestHold is when the edge aborts a handshake that it could not finish. A backup with the keys has taken over by then,
+	// and the client still learns of the failure within 3 s of its offer.
+	longestHold = 1500 * time.Millisecond
+	// bypassedAfter is how long a client may reach a backup and not its own edge. That too leaves time to tell it within 3 s.
+	bypassedAfter = 2 * time.Second
+)
+
+// holdHandshake keeps the client from connecting until finishHandshake lets it.
+func (c *Cover) holdHandshake(session *transport.Session) {
+	c.state = keying
+	session.HoldHandshake()
+}
+
+// HoldsHandshake reports whether the client is still kept from connecting.
+func (c *Cover) HoldsHandshake() bool { return c.state == keying }
+
+// finishHandshake lets the client connect if it may, and reports whether it has. It gives the session up if that cannot happen in time.
+func (c *Cover) finishHandshake(now mono.Time, right backup.Right) bool {
+	held := now.Sub(c.ownedAt)
+	mayBeCutOff := right != backup.Send || !c.shared.Source.FedWithin(now, keyingWait)
+	switch keys := c.backups.Keying(); {
+	case keys == backup.Keyed, keys == backup.Alone && !mayBeCutOff, keys == backup.OutOfReach && !mayBeCutOff && held >= keyingWait:
+		c.state = owning
+		c.conn.FinishHandshake()
+		return true
+	case right == backup.Quit:
+		c.session.Abandoned(audience.Migrated) // the backup may have got the keys, though it never said so
+	case held >= longestHold:
+		c.session.Abandoned(audience.EdgeFailed)
+	default:
+		return false
+	}
+	c.conn.AbandonHandshake(longestHold - held)
+	return false
+}
+
+// AbortIfBypassed has the backups abort the handshake of a stock client that reaches them, and not this edge. It would otherwise wait for 15 s or more.
+// One whose checks arrive may only be slow, unless others have failed too and it ignores the edge's own. Any goroutine may call it.
+func (c *Cover) AbortIfBypassed(now mono.Time, session *transport.Session) {
+	switch heardFor := c.backups.HeardElsewhereFor(now); {
+	case c.overlaps, heardFor == 0, session.AnsweredAt() != 0:
+	case heardFor < bypassedAfter:
+		session.CheckInHandshake()
+	default:
+		if !c.bypassed.Swap(true) {
+			c.shared.Newcomers.Miss(now)
+		}
+		if !session.Checked() || c.shared.Reach.SeemsCutOff(now) || c.shared.Newcomers.SeemsCutOff(now) {
+			c.backups.Abort()
+			session.Close()
+		}
+	}
+}

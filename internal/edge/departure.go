@@ -1,0 +1,79 @@
+package edge
+
+import (
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+const (
+	// A viewer's session ends soon after its last frame, which may still need one repair.
+	// A stock client moves only then, so all of this adds to its gap.
+	drainLinger = 100 * time.Millisecond
+	// drainSpread is how long a stream that has ended waits for the others: one usual group.
+	drainSpread = 2100 * time.Millisecond
+	// drainOverlap is how long a viewer that moves by itself keeps its sound at least. It is the longest that a move may take.
+	drainOverlap = 5 * time.Second
+	// drainLimit is the longest group that we carry.
+	drainLimit = 11 * time.Second
+)
+
+// departureStage is how far a viewer is in moving to another edge by itself. It only ever rises.
+type departureStage uint8
+
+const (
+	staying         departureStage = iota
+	awaitingPicture                // it is to be told with its next picture
+	told
+)
+
+// departure is a viewer's state for moving to another edge by itself, with a new session.
+type departure struct {
+	leaveBy    mono.Time    // once it has been told
+	soundUntil mono.Time    // its session then lasts this long for the audio, even if the video has ended
+	seekFrom   mono.Time    // it is not handed over for a stream that it lacks any earlier
+	askedUntil atomic.Int64 // until when the control loop wants it handed over, or mono.Never once it has been
+	stage      departureStage
+	hadRoom    bool // other edges had some when it was told
+	seeking    bool // it is one of the edge's seekers
+}
+
+// departSoon has the viewer depart. If it heeds the news and only a picture can carry that, it is told with the next one:
+// that might otherwise be the keyframe at which the edge stops, and the viewer would ask for it elsewhere too late.
+func (v *viewer) departSoon(now mono.Time) {
+	if !v.client.overlaps || !v.sender.SendsVideo(now) || v.sender.SendsAudio(now) {
+		v.depart(now)
+	} else if v.departure.stage == staying {
+		v.departure.stage = awaitingPicture
+		v.sender.BeforeEachFrame(v.depart)
+	}
+}
+
+// depart tells the viewer where another edge is to take over.
+func (v *viewer) depart(now mono.Time) {
+	d := &v.departure
+	if d.stage == told {
+		return
+	}
+	d.stage, d.leaveBy, d.hadRoom = told, now.Add(drainLimit), v.edge.seekers.room.Load() > 0
+	v.cover.Dismiss() // a backup would go on past that point, and repeat what the next session brings
+	if hasAudio := v.sender.StopAtKeyframe(v.client.overlaps); hasAudio && v.client.overlaps {
+		d.soundUntil = now.Add(drainOverlap)
+	}
+}
+
+// hasLeft reports whether a departing viewer has had all that is ours to send.
+func (v *viewer) hasLeft(now mono.Time, fed bool) bool {
+	d := &v.departure
+	if d.stage != told {
+		return false
+	}
+	switch all, some := v.sender.Stopped(); {
+	case all || !fed:
+		d.leaveBy = min(d.leaveBy, now.Add(drainLinger))
+	case some:
+		d.leaveBy = min(d.leaveBy, now.Add(drainSpread))
+	}
+	return now >= d.leaveBy && (now >= d.soundUntil || !fed || !v.sender.SendsAudio(now) && !v.sender.AwaitsAudio(now))
+}

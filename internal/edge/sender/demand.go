@@ -1,0 +1,157 @@
+package sender
+
+import (
+	"cmp"
+	"math"
+	"sync/atomic"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/overload"
+)
+
+// demandWeight smooths demand over about a group of plans. Rates ebb between keyframes, and a new sender's first are far too high.
+const demandWeight = 1.0 / 16
+
+// demand is what passes between a viewer's shard and the control loop.
+type demand struct {
+	tariff Tariff
+
+	// The shard writes these.
+	mean      ladder      // without a rise of the sender's bitrate, which may be a passing burst
+	peak      ladder      // with it, and at once, since lowering a layer takes up to a group as it is
+	payload   int         // bit/s of the video that it asked for and its link takes
+	migrating atomic.Bool // it was taken over from another edge, and has yet to acknowledge media
+	sending   AtomicRate
+	surcharge atomic.Int64 // bit/s, in its lowest layers
+	planned   int          // the steps down by which its layers were last chosen
+
+	// The control loop writes these.
+	steps   atomic.Int32
+	surplus atomic.Bool
+}
+
+// ladder is what a viewer would take, by steps down.
+type ladder struct {
+	wanted [overload.Bottom + 1]overload.Rate // whatever its link
+	taken  [overload.Bottom + 1]AtomicRate
+}
+
+// follow smooths in what is wanted now, or goes straight up to it if it has risen.
+// The viewer's link takes a share of its highest layers, and at least the bit/s that it is being sent.
+func (l *ladder) follow(wanted *[overload.Bottom + 1]overload.Rate, risen bool, share, sending float64) {
+	for steps, rate := range wanted {
+		if had := l.wanted[steps]; had.Bits > 0 && (!risen || rate.Bits < had.Bits) {
+			rate = had.Times(1 - demandWeight).Plus(rate.Times(demandWeight))
+		}
+		l.wanted[steps] = rate
+	}
+	fits := max(l.wanted[0].Bits*share, l.wanted[overload.Bottom].Bits, sending)
+	for steps, rate := range l.wanted {
+		if rate.Bits > fits {
+			rate = rate.Times(fits / rate.Bits)
+		}
+		l.taken[steps].Store(rate)
+	}
+}
+
+// AtomicRate is a rate that one goroutine writes and another reads.
+type AtomicRate struct{ both atomic.Uint64 }
+
+// Store keeps seven digits of it.
+func (s *AtomicRate) Store(r overload.Rate) {
+	s.both.Store(uint64(math.Float32bits(float32(r.Bits)))<<32 | uint64(math.Float32bits(float32(r.Packets))))
+}
+
+// Load returns what was last stored.
+func (s *AtomicRate) Load() overload.Rate {
+	both := s.both.Load()
+	return overload.Rate{Bits: float64(math.Float32frombits(uint32(both >> 32))), Packets: float64(math.Float32frombits(uint32(both)))}
+}
+
+// lowered returns how many layers the viewer must go without.
+func (d *demand) lowered() int { return int(d.steps.Load()) }
+
+// state tells the control loop what the viewer takes and would take. The budget is its link's, or zero if that is not known yet.
+// While no sender is live its demand stands, or its place would be given away.
+func (d *demand) state(streams []stream, budget int) {
+	var mean, peak [overload.Bottom + 1]overload.Rate
+	var peakSending, sending, catchUp overload.Rate
+	var trueSize overload.Rate // of the lowest layers
+	payload, lowest, risen := 0, 0, false
+	for i := range streams {
+		s := &streams[i]
+		p := s.frames.Publication()
+		if p == nil || len(p.Layers()) == 0 && !p.SoundOnly() || s.muted && s.soundOnly() {
+			continue
+		}
+		var sound overload.Rate
+		if s.sound != nil && !s.muted {
+			sound = s.sound.rate(d.tariff, p.Audio(), s.sound.track.Redundancy())
+			trueSize = trueSize.Plus(s.sound.rate(Tariff{}, p.Audio(), s.sound.track.Redundancy()))
+		}
+		peakSending, sending = peakSending.Plus(sound), sending.Plus(sound)
+		for steps := range mean {
+			mean[steps], peak[steps] = mean[steps].Plus(sound), peak[steps].Plus(sound)
+		}
+		if s.soundOnly() {
+			payload, lowest = payload+p.Audio().Rate(), lowest+p.Audio().Rate()
+			continue
+		}
+		layers := p.Layers()
+		top := min(s.wanted, len(layers)-1)
+		payload, lowest = payload+layers[top].Rate(), lowest+layers[0].Rate()
+		trueSize = trueSize.Plus(Tariff{}.Track(layers[0], 0))
+		for steps := range mean {
+			layer := layers[max(top-steps, 0)]
+			mean[steps] = mean[steps].Plus(d.tariff.Track(layer, 0))
+			peak[steps], risen = peak[steps].Plus(d.tariff.Track(layer, layer.Rise())), risen || layer.Rise() > 0
+		}
+		layer := cmp.Or(s.frames.Layer(), s.frames.Target(), layers[0])
+		present := d.tariff.Track(layer, 0)
+		peakSending, sending = peakSending.Plus(d.tariff.Track(layer, layer.Rise())), sending.Plus(present)
+		catchUp = catchUp.Plus(present.Times(float64(s.frames.CatchUpRate()) / float64(max(layer.Rate(), 1))))
+	}
+	d.sending.Store(sending.Plus(catchUp))
+	if d.payload = payload; payload == 0 {
+		return
+	}
+	if budget > 0 {
+		d.payload = min(payload, max(budget, lowest))
+	}
+	share := float64(d.payload) / float64(payload)
+	d.mean.follow(&mean, false, share, sending.Bits)
+	d.peak.follow(&peak, risen, share, peakSending.Bits)
+	d.surcharge.Store(int64(d.mean.taken[overload.Bottom].Load().Bits * (1 - trueSize.Bits/mean[overload.Bottom].Bits)))
+}
+
+// The methods below are for admission and the control loop. Any goroutine may call them.
+
+// Price returns the rate of the viewer's lowest layers.
+func (tx *Sender) Price() overload.Rate { return tx.demand.mean.taken[overload.Bottom].Load() }
+
+// Lowered returns how many layers the viewer must go without.
+func (tx *Sender) Lowered() int { return tx.demand.lowered() }
+
+// Lower sets that.
+func (tx *Sender) Lower(steps int) { tx.demand.steps.Store(int32(steps)) }
+
+// Surplus reports whether the viewer is one of those that a late shard passes over.
+func (tx *Sender) Surplus() bool { return tx.demand.surplus.Load() }
+
+// SetSurplus sets that.
+func (tx *Sender) SetSurplus(surplus bool) { tx.demand.surplus.Store(surplus) }
+
+// Sample returns the viewer as the controller sees it.
+func (tx *Sender) Sample(playing bool) overload.Viewer {
+	d, a := &tx.demand, &tx.arrival
+	sample := overload.Viewer{
+		Since: a.Since, Moved: a.Moved, Fresh: a.Fresh, Stays: a.Stays, Playing: playing, Migrating: d.migrating.Load(),
+		Sending: d.sending.Load(), Steps: d.lowered(), Surcharge: float64(d.surcharge.Load()),
+		Timed: tx.receiver.timed.Load(), Troubled: mono.Time(tx.receiver.troubledAt.Load()),
+	}
+	for steps := range sample.Demand {
+		sample.Demand[steps] = d.mean.taken[steps].Load()
+		sample.Rise[steps] = d.peak.taken[steps].Load().Plus(sample.Demand[steps].Times(-1))
+	}
+	return sample
+}

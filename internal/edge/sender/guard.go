@@ -1,0 +1,77 @@
+package sender
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+// This file keeps the streams from sending what a backup would not know of, and could repeat.
+
+// Change says how a snapshot that the backups have differs from the sender's state.
+type Change uint8
+
+// The changes, the least first.
+const (
+	Unchanged Change = iota
+	Changed          // they should have a new snapshot soon
+	Outdated         // nothing may be sent until they have one
+)
+
+// parkAfter is longer than a migrated viewer waits for a keyframe if the sender can be asked at once.
+const parkAfter = 500 * time.Millisecond
+
+// PublicationsChanged reports a change of the publications that the viewer follows. A backup that went on in an earlier one
+// would order frames by their time alone, and could repeat what a sender with less lag has shown.
+func (tx *Sender) PublicationsChanged() (change Change) {
+	for i := range tx.streams {
+		s := &tx.streams[i]
+		switch followed := s.frames.Followed(); {
+		case followed == s.backedUp:
+		case s.backedUp == 0:
+			s.backedUp, change = followed, max(change, Changed)
+		default:
+			s.backedUp, change = followed, Outdated
+		}
+	}
+	return change
+}
+
+// ParkStreams parks the streams of a viewer from another edge that have long been waiting for their first keyframe.
+// Each then sends that keyframe only once the backups know of it, which takes a round trip. It reports whether some stream has yet to begin.
+func (tx *Sender) ParkStreams(now mono.Time) (change Change, waiting bool) {
+	for i := range tx.streams {
+		s := &tx.streams[i]
+		if s.listening || s.frames.Begun() {
+			continue
+		}
+		if waiting = true; s.frames.Unpark(now) {
+			change = Outdated
+		} else if now.Sub(tx.arrival.At) > parkAfter && s.frames.Park(now) {
+			change = max(change, Changed)
+		}
+	}
+	return change, waiting
+}
+
+// GuardKeyframes has a stream with rare keyframes send each only after a renewal of the lease, if that is quick.
+func (tx *Sender) GuardKeyframes(renewsQuickly func() bool) (change Change) {
+	for i := range tx.streams {
+		if frames := &tx.streams[i].frames; frames.NeedsGuard() && renewsQuickly() {
+			frames.Guard()
+			change = Changed
+		}
+	}
+	return change
+}
+
+// SetLease tells the streams when the session's lease ends and whether the edge seems cut off. It reports whether a keyframe waits for the next lease.
+func (tx *Sender) SetLease(end mono.Time, cutOff bool) (awaitsRenewal bool) {
+	for i := range tx.streams {
+		frames := &tx.streams[i].frames
+		frames.SetCutOff(cutOff)
+		frames.SetLeaseEnd(end)
+		awaitsRenewal = awaitsRenewal || frames.AwaitsRenewal()
+	}
+	return awaitsRenewal
+}

@@ -1,0 +1,79 @@
+package sender
+
+import "spillway.example/spillway/internal/base/mono"
+
+// Each takeover from a failed edge makes a session's packet indexes jump. Jumps add up on an SSRC that carries nothing, and a viewer
+// can follow only lease.MaxJumps of them. Before a session gets there, each of its SSRCs is therefore given a packet or put to rest.
+//
+// The edge uses no index of a track that rests, so a backup need not make that track jump. It wakes the track only once its backups know.
+
+// restIdleTracks reports whether it has put a track to rest. Video that has played at this edge cannot rest, since it may yet be repaired.
+func (s *stream) restIdleTracks(now, came mono.Time) (changed bool) {
+	if s.sound != nil && !s.sound.rests && now.Sub(max(s.sound.served, came)) >= soundPause && !s.hasSound(now) {
+		s.sound.rests, changed = true, true
+	}
+	if !s.videoRests && !s.frames.Begun() && !s.hasPicture() {
+		s.videoRests, changed = true, true
+	}
+	return changed
+}
+
+func (s *stream) hasSound(now mono.Time) bool {
+	return !s.muted && s.sound.frames.CameSince(now.Add(-soundPause))
+}
+
+func (s *stream) hasPicture() bool { return s.frames.Publication() != nil && !s.soundOnly() }
+
+// numbersRest reports whether no track can use a transport-wide number. Their jumps would add up too.
+func (tx *Sender) numbersRest() bool {
+	for i := range tx.streams {
+		if s := &tx.streams[i]; !s.videoRests && s.video.Numbered() || s.sound != nil && !s.sound.rests && s.sound.track.Numbered() {
+			return false
+		}
+	}
+	return true
+}
+
+// RestIdleTracks puts those to rest that have nothing to carry.
+func (tx *Sender) RestIdleTracks(now mono.Time) (change Change) {
+	for i := range tx.streams {
+		if tx.streams[i].restIdleTracks(now, tx.arrival.At) {
+			change = Changed
+		}
+	}
+	return change
+}
+
+// ExerciseSSRCs gives a packet to every SSRC that does not rest, and reports false if it cannot yet.
+// RTX carries nothing on a clean path, so each stream's last packet is sent once more.
+func (tx *Sender) ExerciseSSRCs(now mono.Time) bool {
+	for i := range tx.streams {
+		s := &tx.streams[i]
+		tail, _ := s.video.Tail()
+		audioReady := s.sound == nil || s.sound.rests || s.sound.served != 0
+		if !audioReady || !s.listening && !s.videoRests && (s.served == 0 || tx.repairable(now, s, tail) == nil) {
+			return false
+		}
+	}
+	for i := range tx.streams {
+		if s := &tx.streams[i]; !s.listening && !s.videoRests {
+			tail, _ := s.video.Tail()
+			s.asked.Add(tail)
+		}
+	}
+	return true
+}
+
+// WakeTracks wakes those that have something to carry, and reports whether there were any. Nothing may then be sent until the backups know.
+func (tx *Sender) WakeTracks(now mono.Time) (woke bool) {
+	for i := range tx.streams {
+		s := &tx.streams[i]
+		if s.sound != nil && s.sound.rests && s.hasSound(now) {
+			s.sound.rests, woke = false, true
+		}
+		if s.videoRests && s.hasPicture() {
+			s.videoRests, woke = false, true
+		}
+	}
+	return woke
+}

@@ -1,0 +1,180 @@
+package sender
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/bwe"
+	"spillway.example/spillway/internal/edge/cache"
+	"spillway.example/spillway/internal/edge/egress"
+	"spillway.example/spillway/internal/edge/liveness"
+	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/media"
+)
+
+const (
+	// planEvery is how often a viewer's layers are chosen again.
+	planEvery = 150 * time.Millisecond
+	// A picture for everyone comes before a better one for some. So while other joins wait, a viewer
+	// stays on the layers that it began with, for up to yieldFor. That leaves it two groups to rise in within 10 s.
+	yieldFor = 5 * time.Second
+)
+
+// menu is scratch space for the layers that a viewer could have.
+type menu struct {
+	layers  [signal.MaxStreams][media.MaxLayers]*cache.Track
+	rates   [signal.MaxStreams][media.MaxLayers]int
+	demands [signal.MaxStreams]bwe.Demand
+	chosen  [signal.MaxStreams]int
+}
+
+// main returns the main picture: the first of the streams with the highest wanted layer.
+func (tx *Sender) main() *stream {
+	main := &tx.streams[0]
+	for i := range tx.streams {
+		if s := &tx.streams[i]; (s.wanted > main.wanted || main.soundOnly()) && !s.soundOnly() {
+			main = s
+		}
+	}
+	return main
+}
+
+// PlanDue reports whether to choose the viewer's layers now. A shard that is behind puts that off once.
+// An upgrade that the control loop has taken back cannot wait, because the ledger has given its room to others.
+func (tx *Sender) PlanDue(now mono.Time, behind bool) bool {
+	since := now.Sub(tx.progress.planned)
+	return since >= 2*planEvery || since >= planEvery && !behind || tx.demand.lowered() > tx.demand.planned || tx.waiting()
+}
+
+// waiting reports whether a stream is about to start, so that its layer must be chosen now.
+func (tx *Sender) waiting() bool {
+	for i := range tx.streams {
+		if s := &tx.streams[i]; s.frames.Publication() != nil && s.frames.Layer() == nil && !s.soundOnly() {
+			return true
+		}
+	}
+	return false
+}
+
+// Limits are those that a migration puts on the choice of layers.
+type Limits struct {
+	Lowest bool // the session is about to go to an edge that has room for no more than its lowest layers
+	Blind  bool // nothing tells the edge what the viewer's link carries, so it keeps to the layers that the last edge sent
+}
+
+// Planned is what the session must know of a choice of layers.
+type Planned struct {
+	MainLayer  int  // the rank on which the main picture was being sent, or -1
+	Switched   bool // some stream has changed its layer since the last choice
+	LacksCodec bool // a stream has turned to a codec that the offer did not have
+}
+
+// Plan aims every stream at the layer that the viewer wants, its link takes and the edge can afford.
+func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
+	m, main, lowered, sound := &tx.shard.menu, tx.main(), tx.demand.lowered(), 0
+	if tx.demand.planned = lowered; limits.Lowest {
+		lowered = overload.Bottom
+	}
+	yields := now.Sub(tx.arrival.Since) < yieldFor && tx.shared.JoinsWait(now)
+	for i := range tx.streams {
+		s := &tx.streams[i]
+		layers := s.choices(m.layers[i][:0], now, lowered)
+		if len(layers) > 0 && !s.video.Takes(layers[0].Codec()) {
+			planned.LacksCodec = true
+		}
+		if yields && len(layers) > 0 {
+			layers = layers[:max(slices.Index(layers, s.frames.Layer()), 0)+1]
+		}
+		if s.carried > 0 && limits.Blind {
+			layers = layers[:min(len(layers), s.carried)]
+		}
+		demand := bwe.Demand{Rates: m.rates[i][:0], Current: max(slices.Index(layers, s.frames.Target()), 0), Main: s == main}
+		for _, layer := range layers {
+			demand.Rates = append(demand.Rates, layer.SteadyRate())
+		}
+		m.demands[i] = demand
+		if s.sound != nil && !s.muted && len(layers) > 0 {
+			sound += s.frames.Publication().Audio().Rate()
+		}
+	}
+	if lowered > 0 || tx.shared.behind() {
+		tx.link.PutOffProbes(now) // an edge that is short itself has nothing to spare for padding
+	}
+	budget := tx.link.Choose(now, sound, m.demands[:len(tx.streams)], m.chosen[:len(tx.streams)])
+	tx.planRedundancy(now)
+	tx.planPlayout(now, main)
+	tx.demand.state(tx.streams, budget)
+	tx.account.Padding = tx.padding(now)
+	planned.MainLayer = main.rank
+	tx.noteHealth(now, main, m.demands[:len(tx.streams)], budget)
+	for i := range tx.streams {
+		s, rank := &tx.streams[i], -1
+		if len(m.demands[i].Rates) > 0 {
+			s.frames.Aim(m.layers[i][m.chosen[i]])
+			s.frames.Cap(lowered > 0 && tx.shared.Stated.Trusted()) // the ledger has booked no more
+			tx.shared.Source.RequestKeyframe(s.id, s.frames.KeyframeRequest(now))
+			rank = s.frames.Rank()
+		}
+		if rank >= 0 && rank < s.rank {
+			tx.repairs.budget = max(tx.repairs.budget, 0) // a thick keyframe's overdraft would take a thin layer many seconds to pay off
+		}
+		planned.Switched = planned.Switched || rank != s.rank
+		tx.countLayer(s, rank)
+	}
+	if tx.demand.migrating.Load() && (tx.acks.Count > 0 || now.Sub(tx.arrival.At) > liveness.RegularWithin) {
+		tx.demand.migrating.Store(false)
+	}
+	tx.progress.planned = now
+	return planned
+}
+
+// padding returns how much the viewer's packets may be padded to save sends.
+func (tx *Sender) padding(now mono.Time) egress.Padding {
+	switch {
+	case !tx.shared.Decided().Pad:
+		return egress.PadNothing
+	case tx.demand.lowered() > 0 && tx.link.Roomy(now):
+		return egress.PadFreely
+	}
+	return egress.PadWithinBudget
+}
+
+// choices appends the running layers up to the wanted one, or else the lowest that runs.
+func (s *stream) choices(running []*cache.Track, now mono.Time, lowered int) []*cache.Track {
+	p := s.frames.Publication()
+	if p == nil || s.listening {
+		return running
+	}
+	layers := p.Layers()
+	current, highest := s.frames.Rank(), min(s.wanted, len(layers)-1)-lowered
+	for rank, layer := range layers {
+		if layer.Running(now) && (len(running) == 0 || rank <= highest && (rank <= current || s.frames.CanRiseTo(now, layer))) {
+			running = append(running, layer)
+		}
+	}
+	return running
+}
+
+// Choose takes a viewer's new wishes, unless it has made a later choice. It reports whether its layers should be planned at once.
+// Someone is waiting for the result, so that plan asks for keyframes as soon as they are of use.
+func (tx *Sender) Choose(choice signal.Choice) (replan bool) {
+	if choice.Serial != 0 && choice.Serial <= tx.choice {
+		return false
+	}
+	tx.choice = max(tx.choice, choice.Serial)
+	for i := range tx.streams {
+		s := &tx.streams[i]
+		if len(choice.Layer) > 0 {
+			s.wanted = choice.Layer[i%len(choice.Layer)]
+		}
+		if len(choice.Mute) > 0 {
+			s.muted = choice.Mute[i%len(choice.Mute)]
+		}
+		if tx.shard != nil {
+			s.frames.Hurry()
+		}
+	}
+	return tx.shard != nil
+}
