@@ -88,6 +88,11 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} has both the sender and the standby of {{ $labels.stream }}."
+      - alert: SpillwayStandbyNeedsTrail
+        expr: increase(spillway_standbys_without_trail_total[15m]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} has closed a standby that states no trail=. `spillway status` names it."
       - alert: SpillwaySenderSetting
         expr: spillway_sender_warnings > 0
         for: 15s

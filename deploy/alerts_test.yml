@@ -110,6 +110,18 @@ tests:
           - exp_labels: {severity: warn, instance: a, stream: cup/game}
             exp_annotations: {summary: "a has both the sender and the standby of cup/game."}
 
+  - name: a standby that was closed for want of a trail is reported
+    interval: 5s
+    input_series:
+      - {series: 'spillway_standbys_without_trail_total{instance="a"}', values: 0x10 1x30}
+      - {series: 'spillway_standbys_without_trail_total{instance="b"}', values: 0x40}
+    alert_rule_test:
+      - alertname: SpillwayStandbyNeedsTrail
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: "a has closed a standby that states no trail=. `spillway status` names it."}
+
   - name: a standby that goes is missed, unless its stream never had one
     interval: 5s
     input_series:

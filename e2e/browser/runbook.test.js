@@ -12,7 +12,7 @@ import { plays, sounds } from './support/watch-page.js';
 
 /** A picture that was presented. @typedef {{at: number, sender: string}} Sight */
 
-// The two encoders state no trail, so each takeover skips the default.
+// The two encoders state this trail, which each takeover skips.
 const TRAIL_MS = 2500;
 const REVOKED_MS = 2000;
 const SILENT_DOOR_MS = 1000;

@@ -39,8 +39,8 @@ func stallOneOfTwoFFmpegs(t *testing.T, catchesUp bool) {
 		first = ffmpeg(t, door(), fleet.PublishToken, "-readrate_catchup 4", picture, x264, small, "-profile:v high")
 		first.Args = slices.Insert(first.Args, 1, "-readrate_catchup", "4")
 	}
-	primary := publish(t, withQuery(first, "priority=2"))
-	standby := publish(t, withQuery(ffmpeg(t, door(), fleet.PublishToken, picture, x264, small, "-profile:v baseline"), "priority=1"))
+	primary := publish(t, withQuery(first, "priority=2&trail=2500ms"))
+	standby := publish(t, withQuery(ffmpeg(t, door(), fleet.PublishToken, picture, x264, small, "-profile:v baseline"), "priority=1&trail=2500ms"))
 	if !eventually(patience, func() bool { all := sendersOf(t); return len(all) == 2 && all[1].State == signal.StandingBy }) {
 		t.Fatalf("the operator sees %+v", sendersOf(t))
 	}

@@ -197,6 +197,7 @@ func (s series) refusals(name, help string, counts map[signal.Reason]uint64) {
 
 func (s series) origin(stats origin.Stats) {
 	s.gauge("sender_load_ratio", "The share that senders take of the processor time that the origin has for them. From 0.75 it refuses more.", stats.Load)
+	s.counter("standbys_without_trail_total", "Standbys that were closed because they are another encoder than the sender on air, and state no trail.", stats.Dismissals)
 	s.gauge("senders", "Connected senders.", float64(len(stats.Senders)))
 	type setting struct {
 		stream  string

@@ -97,8 +97,13 @@ func (n *Node) report() status.Node {
 		for _, stream := range n.trees[0].Streams() {
 			requests[stream.ID] = stream.Requests
 		}
-		for _, sender := range n.origin.Stats().Senders {
+		stats := n.origin.Stats()
+		for _, sender := range stats.Senders {
 			report.Senders = append(report.Senders, n.describeSender(sender, requests[sender.Stream]))
+		}
+		for _, standby := range stats.Dismissed {
+			report.Warnings = append(report.Warnings, fmt.Sprintf("it has lately closed the standby of %s with priority %d, which is another encoder and stated no trail: "+
+				"give it trail= with the most by which it can be later than the sender on air", standby.Stream, standby.Priority))
 		}
 	}
 	report.Refusals, report.ZoneOnly = n.door.Refusals(), n.plan.ZoneOnly

@@ -29,6 +29,9 @@ func (o *Origin) remember(now mono.Time, s *sender, cause error) {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if refusal.Reason == signal.NeedsTrail {
+		o.dismissals.note(now, s)
+	}
 	var session string
 	if open := o.sessions[s]; open != nil {
 		session = open.ID()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"spillway.example/spillway/internal/base/hold"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
@@ -49,6 +50,7 @@ const (
 	SlowReading      Problem = "slow-reading"
 	NoSenderReports  Problem = "no-sender-reports"
 	UnalignedLayers  Problem = "unaligned-layers"
+	NeedsTrail       Problem = "needs-trail"
 	OriginOverloaded Problem = "origin-overloaded"
 )
 
@@ -64,6 +66,7 @@ func (w Warning) String() string { return w.Text }
 type health struct {
 	reviewed                   mono.Time
 	uneven                     counter
+	needsTrailSince            mono.Time
 	overflowedAt               mono.Time // when the origin's own socket last dropped packets
 	logged                     []Problem
 	losses                     [media.Tracks]losses
@@ -126,6 +129,15 @@ func (s *sender) diagnoseUplink(now mono.Time) []Warning {
 		return nil
 	}
 	return []Warning{{Behind, fmt.Sprintf("its media comes over %v late, so it cannot take over in time; lower its bitrate or mend its uplink, and restart it", election.LongestLag)}}
+}
+
+// diagnoseTrail warns of a standby whose trail is neither stated nor measured. A connection that leads a little seems so until the other catches up.
+func (s *sender) diagnoseTrail(now mono.Time) []Warning {
+	if hold.While(&s.health.needsTrailSince, s.orders.NeedsTrail, now); !s.orders.NeedsTrail || now.Sub(s.health.needsTrailSince) < signal.DefaultTrail {
+		return nil
+	}
+	return []Warning{{NeedsTrail, fmt.Sprintf("it states no trail and seems to be another encoder than the last on air, so it will be closed, "+
+		"or wait %v if that one has failed; add trail= with the most by which it can be later", signal.UnknownTrail)}}
 }
 
 func (s *sender) diagnose(now mono.Time, t *upTrack) (warnings []Warning) {

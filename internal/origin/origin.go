@@ -46,16 +46,17 @@ type Origin struct {
 	offerTurn    chan struct{} // full while an offer is being answered
 	sessionCount atomic.Int64  // for shards, which read it without the lock
 
-	mu       sync.Mutex
-	sessions map[*sender]*transport.Session
-	admitted int // senders so far
-	endings  endings
-	signOffs signOffs
-	messages messageLogs
-	capacity capacity
-	refusing bool // it takes no new senders
-	draining bool
-	emptied  chan struct{} // closed once it is draining and has no session
+	mu         sync.Mutex
+	sessions   map[*sender]*transport.Session
+	admitted   int // senders so far
+	endings    endings
+	dismissals dismissals
+	signOffs   signOffs
+	messages   messageLogs
+	capacity   capacity
+	refusing   bool // it takes no new senders
+	draining   bool
+	emptied    chan struct{} // closed once it is draining and has no session
 }
 
 // New returns an origin with no senders.
@@ -96,6 +97,9 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	reader := &senderReader{turns: o.readTurns, newUntil: mono.Now().Add(newcomerTime), busy: &o.meter.reading}
 	s := newSender(request, offered, publication, reader, mono.Now, o.config.Log)
 	o.admitted++
+	if request.Rank.Trail.Stated {
+		o.dismissals.forget(s)
+	}
 	s.number = o.admitted
 	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past, request.Rank)
 	o.messages.join(mono.Now(), s, request.Message)

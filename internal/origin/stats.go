@@ -29,6 +29,9 @@ type Stats struct {
 	Load    float64       // the share that they take of the processor time that there is for them
 	// SignOffs has the streams that their senders have lately ended on purpose.
 	SignOffs map[media.StreamID]SignOff
+	// Dismissed has the standbys that were lately closed for want of a trail, and Dismissals counts all such closures.
+	Dismissed  []Dismissal
+	Dismissals uint64
 }
 
 // Standbys counts a stream's senders that stand by, and can take over in time.
@@ -84,7 +87,7 @@ func (s *SenderStats) startsSoon() bool {
 // SlowToStart reports whether a warning shows that viewers could wait over 3 s for the sender's keyframe.
 func (s SenderStats) SlowToStart() bool {
 	return slices.ContainsFunc(s.Warnings, func(w Warning) bool {
-		return w.Problem == NoKeyframes || w.Problem == IgnoresRequests || w.Problem == Behind
+		return w.Problem == NoKeyframes || w.Problem == IgnoresRequests || w.Problem == Behind || w.Problem == NeedsTrail
 	})
 }
 
@@ -125,7 +128,7 @@ type TrackStats struct {
 func (o *Origin) Stats() Stats {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	stats := Stats{Load: o.capacity.current(mono.Now()), SignOffs: maps.Clone(o.signOffs.recent())}
+	stats := Stats{Load: o.capacity.current(mono.Now()), SignOffs: maps.Clone(o.signOffs.recent()), Dismissed: o.dismissals.recent(mono.Now()), Dismissals: o.dismissals.total}
 	for s := range o.sessions {
 		if snapshot := s.snapshot.Load(); snapshot != nil {
 			sender := *snapshot
@@ -165,7 +168,7 @@ func (s *sender) review(now mono.Time) {
 	stats := &SenderStats{
 		Stream: s.stream, Address: s.address, Rank: s.rank, Trail: s.orders.Trail, PlacedSince: cmp.Or(placedSince, time.Now()),
 		State: state, QuietFor: quietFor, mediaAt: now.Add(-quietFor), place: s.orders.State, outranks: s.orders.Outranks, placedAt: placedAt, placedFor: now.Sub(placedAt),
-		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: append(s.diagnoseUplink(now), s.diagnoseAsking(now)...),
+		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: slices.Concat(s.diagnoseUplink(now), s.diagnoseAsking(now), s.diagnoseTrail(now)),
 	}
 	for _, t := range s.tracks {
 		if t.began == 0 {

@@ -32,11 +32,11 @@ func loneSendersOriginDrains(w *world) {
 	w.keepPicture(crowd, since(began), longestStall)
 }
 
-// stockStandbyTakesOver has the first of two encoders fail, or its origin. Both ignore keyframe requests.
+// stockStandbyTakesOver has the first of two encoders fail, or its origin. Both ignore keyframe requests. The standby states as much as the default.
 func stockStandbyTakesOver(w *world) {
 	w.startMigrating(2, func(l *layout) { l.origins, l.deaf, l.senderQuery = 2, true, "?origin=origin-1&priority=2" })
 	time.Sleep(between(w, 0, groupLength))
-	w.publish("?origin=origin-2&priority=1")
+	w.publish("?origin=origin-2&priority=1&trail=" + signal.DefaultTrail.String())
 	crowd, began := w.seatMixed(4), now()
 	oneOf(w, w.sender.machine.Kill, func() { w.silence(w.origins[0]) })()
 	time.Sleep(2 * resumeWithin)

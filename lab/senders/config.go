@@ -24,8 +24,9 @@ type Config struct {
 	// Disposable is the share of a layer's bytes in frames that no other refers to, which every second frame then is. A browser's temporal layers have 0.3.
 	Disposable float64 `yaml:"disposable,omitempty"`
 
-	// DefaultTrail leaves trail= out of its URLs, as a stock encoder does. Otherwise it states trail=0.
-	DefaultTrail bool `yaml:"default_trail,omitempty"`
+	// Trail is what its URLs state as trail=. DefaultTrail leaves that out, as a stock encoder does.
+	Trail        time.Duration `yaml:"trail,omitempty"`
+	DefaultTrail bool          `yaml:"default_trail,omitempty"`
 
 	Keyframes Keyframes `yaml:"keyframes,omitempty"`
 

@@ -108,6 +108,9 @@ func (o Options) endpoint(config *Config, origin string, priority *int) (string,
 	// A synthetic picture is made as it is sent, so no other sender has it sooner.
 	if !config.DefaultTrail && !strings.Contains(o.Endpoint, "?trail=") && !strings.Contains(o.Endpoint, "&trail=") {
 		query.Set("trail", "0")
+		if config.Trail != 0 {
+			query.Set("trail", config.Trail.String())
+		}
 	}
 	switch {
 	case len(query) == 0:

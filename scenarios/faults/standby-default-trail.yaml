@@ -1,6 +1,6 @@
 about: >
-  The faults of faults/standby, with senders that state no trail. Each takeover skips the default of 2.5 s,
-  so this fails P6, which is a known issue.
+  The faults of faults/standby, with one encoder that states no trail, and two that state 2.5 s.
+  Each takeover between those skips that much, so this fails P6, which is a known issue.
 duration: 56s
 viewers: 60
 fleet: {origins: 2, relays: 2, edges: 2}
@@ -20,7 +20,7 @@ senders:
   - stream: two
     origin: origin-1
     priority: 2
-    default_trail: true
+    trail: 2500ms
     layers: *layers
     keyframes: {deaf: true}
     link: {delay: 150ms}

@@ -43,6 +43,9 @@ type ballot struct {
 	standby   wire.PublicationID // the last that has a priority
 	standbyAt mono.Time
 
+	dismissed   wire.Dismissal
+	dismissedAt mono.Time
+
 	summary   summary // of the stream when it was last looked at
 	changedAt mono.Time
 	urgent    bool                 // it has a new publication, end, bid or ask, of which no round has told yet
@@ -69,6 +72,9 @@ func (a *Arbiter) TakeClaim(now mono.Time, claim wire.Claim) {
 	r.Repeat(now)
 	if r.ClaimedAt = now; claim.Standby != 0 {
 		b.standby, b.standbyAt = claim.Standby, now
+	}
+	if claim.Dismissed.Stands {
+		b.dismissed, b.dismissedAt = claim.Dismissed, now
 	}
 	if lapsed := b.bid.Session == 0 || now.Sub(b.bidAt) >= a.bidLife; claim.Session != 0 && (lapsed || claim.Beats(b.bid)) {
 		if lapsed || claim.Bid != b.bid {
@@ -124,6 +130,9 @@ func (a *Arbiter) FillReport(now mono.Time, to topology.Peer, report *wire.Repor
 		}
 		if b.hasStandby(now) {
 			item.Standby = b.standby
+		}
+		if now.Sub(b.dismissedAt) < newsLife { // long enough for the stream's turn in the reports to every origin
+			item.Dismissed = b.dismissed
 		}
 		if a.list = append(a.list, item); asked(b) {
 			report.Heard = append(report.Heard, r.Heard(now))

@@ -110,7 +110,10 @@ func (s *Sender) claim(now mono.Time) (claim wire.Claim, waits bool) {
 	if s.rank.StandsBy && !s.rank.OwnEncoder {
 		claim.Standby = s.source().Sender
 	}
-	return claim, s.waiting()
+	if s.standing.dismissedSince != 0 {
+		claim.Dismissed = wire.Dismissal{Stands: true, Priority: s.rank.Priority}
+	}
+	return claim, s.waiting() || claim.Dismissed.Stands
 }
 
 // reviseBid moves a standby to bidding if it has a claim on the stream.
@@ -121,8 +124,10 @@ func (s *Sender) reviseBid(now mono.Time, sending Sending) {
 	}
 	var bid wire.Bid
 	vacant := s.vacant(now)
+	unmeasurable, _ := s.candidate.Unmeasurable()
 	switch {
 	case s.state != standby || now < c.restUntil || !s.informed(now).fresh(now) || s.outranked(now):
+	case unmeasurable && !s.candidate.MayStartAt(now, now): // its bid would keep better senders waiting
 	case vacant && s.onlyTrails(now, sending):
 	case vacant:
 		bid = s.bidForVacancy(now, sending)

@@ -36,6 +36,7 @@ type Orders struct {
 	MayAsk      bool           // it is on air or about to be, so its keyframes are worth asking for
 	Shared      bool           // another connection may have its encoder, so each request needs a permit
 	Trail       time.Duration  // what a takeover by the sender would skip now; zero while it is on air
+	NeedsTrail  bool           // it states none and seems to be another encoder, so it will be closed unless that is disproved
 	Taken       media.Position // its frames up to this one are known to have left the origin
 	MostWatched bool           // its stream has one of the largest audiences of a fleet with many streams. The tree sets it
 	Silent      bool           // the sender is to get no RTCP, so that one which can publish elsewhere does
@@ -142,6 +143,7 @@ func (s *Sender) Poll(now mono.Time, wall time.Time, sending Sending) Orders {
 		orders.State, orders.Outranks = signal.StandingBy, outranks
 	}
 	orders.Trail = s.candidate.Trail()
+	orders.NeedsTrail, _ = s.candidate.Unmeasurable()
 	return orders
 }
 

@@ -83,6 +83,7 @@ type contest struct {
 	sampleLife time.Duration
 	informed   reports   // on this stream
 	heardAt    mono.Time // when any child last spoke of it
+	remedyAt   mono.Time // when an offer was last refused for want of a trail
 
 	deliveringAt mono.Time      // when a child last said that frames are coming
 	arrivingAt   mono.Time      // when one that takes them last did
@@ -125,7 +126,11 @@ func (c *contest) advance(now, sentAt mono.Time, said *wire.OnAir) (latest bool)
 
 // hear takes what a child says of the stream.
 func (c *contest) hear(now, sentAt mono.Time, said *wire.OnAir) {
-	if c.sampleLife = trail.RepeatWindow; len(c.senders) > 0 {
+	if said.Dismissed.Stands {
+		c.NoteDismissal(now, said.Dismissed.Priority)
+	}
+	// A dismissed standby may be a connection that trails by more than the samples went back. Its next session is then measured.
+	if c.sampleLife = trail.RepeatWindow; len(c.senders) > 0 || c.ExpectsDismissed(now) {
 		c.sampleLife = signal.MaxTrail
 	}
 	if c.heardAt = now; said.Carried {
@@ -185,13 +190,17 @@ func (o *Senders) Add(now mono.Time, wall time.Time, stream media.StreamID, rank
 		source.Twins = senderID(rank.Twins)
 	}
 	source.Number = number(source, s.contest.Source, r.Cutoff, past, wall)
-	s.candidate = splice.NewCandidate(source, r, &s.contest.Tail)
+	s.candidate = splice.NewCandidate(source, rank.StandsBy, r, &s.contest.Tail)
 	// A sender that resumes by age alone gets a slightly different number each time, which may fall below its own cutoff.
 	s.standing.heedsCutoff = past.Number != 0 || !s.resumed && source.Number < r.Cutoff
-	if s.outranked(now) {
+	switch {
+	case s.outranked(now):
 		return nil, s.refusal()
-	} else if s.wasReplaced() {
+	case s.wasReplaced():
 		return nil, errReplaced
+	case s.owedRemedy(now):
+		s.contest.remedyAt = now
+		return nil, errNeedsTrail
 	}
 	r.Pin()
 	if s.needsAsking(now) {

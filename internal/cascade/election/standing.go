@@ -27,6 +27,9 @@ var (
 	ErrSuperseded = errors.New("the publication no longer reaches viewers")
 
 	errReplaced = signal.Refuse(signal.Replaced, "another sender has taken over the stream; give each a priority= to keep one standing by")
+
+	errNeedsTrail = signal.Refuse(signal.NeedsTrail, "this standby is another encoder than the sender on air, so a takeover could repeat pictures; "+
+		"add trail= with the most by which it can be later than that one, such as trail=800ms, or trail=0 if it shows another scene")
 )
 
 // standing is a sender's place among the senders of its stream.
@@ -34,6 +37,7 @@ type standing struct {
 	heedsCutoff    bool      // its number can be compared with the stream's cutoff
 	surplus        bool      // the fleet has no room for its stream
 	outrankedSince mono.Time // zero if it is not
+	dismissedSince mono.Time // since when it has been due to be closed for want of a trail, or zero
 	holdOff        hold.Off  // from displacing another, after its own frames did not reach viewers
 	othersUntil    mono.Time // until when another sender of the stream may be connected, as far as the children have told
 }
@@ -84,6 +88,15 @@ func (s *Sender) refusal() error {
 	return errReplaced
 }
 
+// owedRemedy reports whether a new offer seems to be that of a standby which was closed for want of a trail, and has not been told why.
+// WHIP can give a reason only by refusing an offer. The one after that is compared anew, and none is refused unless another sender lives.
+func (s *Sender) owedRemedy(now mono.Time) bool {
+	c := s.contest
+	anotherLives := c.Source.Priority != s.rank.Priority && !c.Ended && now.Sub(c.FrameAt) < reportLife
+	dismissedAt := c.DismissedAt(now, s.rank.Priority)
+	return s.rank.StandsBy && !s.rank.Trail.Stated && anotherLives && dismissedAt != 0 && dismissedAt.Sub(c.remedyAt) > trail.CompareTime
+}
+
 // displaces reports whether a sender that is not outranked is to take the stream from the one that is delivering.
 func (s *Sender) displaces(now mono.Time, steadyFor time.Duration) bool {
 	// The other's frames would be held back by the trail. That must not freeze the video for longer than the operator has agreed to, or take too much memory.
@@ -128,6 +141,11 @@ func (s *Sender) reviewStanding(now mono.Time, sending Sending) error {
 	}
 	if hold.While(&st.outrankedSince, s.outranked(now), now); st.outrankedSince != 0 && c.FrameAt.Sub(st.outrankedSince) > o.timing.ReplacedAfter {
 		return s.refusal()
+	}
+	// Its claims tell the other origins first, since it may connect to any of them next.
+	_, foreign := s.candidate.Unmeasurable()
+	if hold.While(&st.dismissedSince, foreign && c.delivering(now), now); st.dismissedSince != 0 && now.Sub(st.dismissedSince) > carriedLife {
+		return errNeedsTrail
 	}
 	return nil
 }

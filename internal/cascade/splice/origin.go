@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"maps"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -17,6 +18,9 @@ const (
 	startMargin = 200 * time.Millisecond
 	// tailLife is how long after the last word of a publication a new timeline is still fitted to it. Edges keep it no longer.
 	tailLife = 10 * time.Second
+	// dismissalLife is how long a standby that was closed for want of a trail is expected back.
+	// It covers the time that a stock encoder takes to notice, and as much again for the loop that restarts it.
+	dismissalLife = 2 * signal.EndingMemory
 )
 
 // Tail is what an origin knows of the end of a stream: the newest frame of the highest epoch that it or a child has carried.
@@ -29,8 +33,31 @@ type Tail struct {
 	HasAudio  bool        // audio came up to that frame
 	Samples   trail.Aired // of that sender
 
-	position media.Position
-	doubt    time.Duration // how far FrameAt may be out
+	position  media.Position
+	doubt     time.Duration     // how far FrameAt may be out
+	dismissed map[int]mono.Time // when a standby was last closed for want of a trail, by its priority
+}
+
+// NoteDismissal says that a standby of the given priority is being closed for want of a trail, at any origin.
+func (t *Tail) NoteDismissal(now mono.Time, priority int) {
+	if t.dismissed == nil {
+		t.dismissed = map[int]mono.Time{}
+	}
+	t.dismissed[priority] = now
+}
+
+// DismissedAt returns when a standby of the given priority was last closed so, or zero if none is expected back.
+func (t *Tail) DismissedAt(now mono.Time, priority int) mono.Time {
+	if !t.ExpectsDismissed(now) {
+		return 0
+	}
+	return t.dismissed[priority]
+}
+
+// ExpectsDismissed reports whether such a standby may come back.
+func (t *Tail) ExpectsDismissed(now mono.Time) bool {
+	maps.DeleteFunc(t.dismissed, func(_ int, at mono.Time) bool { return now.Sub(at) > dismissalLife })
+	return len(t.dismissed) > 0
 }
 
 // Update takes an account of a publication, and compares its epoch with the highest so far. Samples are kept for sampleLife.
@@ -39,6 +66,7 @@ func (t *Tail) Update(now, sentAt mono.Time, said *wire.OnAir, sampleLife time.D
 	if order > 0 {
 		if said.Sender != t.Source.Sender {
 			t.Samples.ChangeSender()
+			delete(t.dismissed, said.Priority)
 		}
 		t.Epoch, t.Source, t.Ended = said.Epoch, SourceOf(sentAt, said.Source), false
 	}
@@ -63,12 +91,15 @@ type Candidate struct {
 
 	record   *catalog.Record
 	tail     *Tail
+	standsBy bool
 	aired    bool
 	trail    time.Duration
 	measured time.Duration
 	sampler  trail.Sampler
 	meter    trail.Meter
 	brought  trail.Aired // its own samples, on air or not
+	likeness trail.Likeness
+	verdict  trail.Verdict // Untested if its trail does not depend on one
 
 	audioPosition media.Position // of its latest audio frame
 	audioAt       mono.Time      // when that was captured
@@ -76,8 +107,8 @@ type Candidate struct {
 }
 
 // NewCandidate returns the candidate for a new session.
-func NewCandidate(source Source, record *catalog.Record, tail *Tail) *Candidate {
-	return &Candidate{Source: source, record: record, tail: tail}
+func NewCandidate(source Source, standsBy bool, record *catalog.Record, tail *Tail) *Candidate {
+	return &Candidate{Source: source, standsBy: standsBy, record: record, tail: tail}
 }
 
 // Digest takes each of the sender's frames, and returns its digest if it is a sample, as trail.Sampler does.
@@ -86,6 +117,7 @@ func (c *Candidate) Digest(frame *media.Frame, captured mono.Time) int64 {
 	digest := c.sampler.Digest(frame)
 	if digest > 0 || digest < 0 && frame.Alone {
 		c.brought.Add(captured, frame.Position, digest, signal.MaxTrail)
+		c.likeness.Add(digest, captured)
 	}
 	return digest
 }
@@ -116,13 +148,38 @@ func (c *Candidate) Trail() time.Duration { return c.trail }
 // Measured returns how much later than the sender on air this one has been seen to bring the same frames, or zero.
 func (c *Candidate) Measured() time.Duration { return c.measured }
 
-// ReviseTrail updates the trail. It is measured where both senders send the same bytes, and is otherwise the stated one or the default.
+// Unmeasurable reports whether the sender is a standby that states no trail, and seems to be another encoder than the one on air.
+// It is certain once the two have differed for trail.CompareTime.
+func (c *Candidate) Unmeasurable() (seems, certain bool) {
+	return c.verdict >= trail.Doubtful, c.verdict == trail.Foreign
+}
+
+// judge compares a standby that states no trail with the sender on air. One that may have been closed before begins in doubt,
+// since it may be back just as that sender fails.
+func (c *Candidate) judge(now mono.Time, ref trail.Reference) trail.Verdict {
+	t := c.tail
+	if !c.standsBy || c.Source.Trail.Stated || c.Source.sameSource(t.Source) {
+		return trail.Untested
+	}
+	ref.FrameAt = ref.FrameAt.Add(-UnknownLag) // the other may yet bring a later sample
+	verdict := c.likeness.Read(ref)
+	if verdict == trail.Untested && t.DismissedAt(now, c.Source.Priority) != 0 {
+		return trail.Doubtful
+	}
+	return verdict
+}
+
+// ReviseTrail updates the trail. It is measured where both senders send the same bytes, and is otherwise the stated one.
+// A sender with neither gets the default, unless it has stood by as another encoder: nothing is assumed of that one.
 func (c *Candidate) ReviseTrail(now mono.Time) {
 	ref := c.reference()
 	measured, allowed := c.meter.Read(now, ref), c.Source.trailBehind(c.tail.Source)
-	if measured.Exact {
-		allowed = min(allowed, c.Source.Trail.Length)
-	} else if c.Source.Sender != c.tail.Source.Sender {
+	switch c.verdict = c.judge(now, ref); {
+	case measured.Exact && c.verdict != trail.Foreign:
+		c.verdict, allowed = trail.Alike, min(allowed, c.Source.Trail.Length)
+	case c.verdict >= trail.Doubtful:
+		allowed = signal.UnknownTrail
+	case c.Source.Sender != c.tail.Source.Sender:
 		// A Joint has one floor for all tracks, so a keyframe must follow the other sender's audio too. A measured trail includes that.
 		allowed += max(c.videoLag+hop.BeatInterval-UnknownLag, 0)
 	}
@@ -234,6 +291,7 @@ func (c *Candidate) Start(now mono.Time, wall time.Time, arrived, captured, woke
 		joint.Lead = max(joint.Start-max(r.Position, t.position)-max(media.Ticks(c.gap(now, captured)), 2*media.SameInstant), 0)
 		joint.Floor += joint.Lead
 	}
-	c.aired = true
+	c.aired, c.verdict = true, trail.Untested
+	c.likeness.Reopen()
 	return joint
 }

@@ -53,10 +53,14 @@ func (s Source) LongestTrail() time.Duration { return max(s.Trail.OrDefault(), s
 // trailBehind returns the trail to allow for where none has been measured. Only the same sender, or its twin,
 // has none. An encoder that has started again cannot be told from a second one, which may be later.
 func (s Source) trailBehind(last Source) time.Duration {
-	if s.Sender == last.Sender || s.Twins != 0 && s.Twins == last.Twins {
+	if s.sameSource(last) {
 		return 0
 	}
 	return s.Trail.OrDefault()
+}
+
+func (s Source) sameSource(other Source) bool {
+	return s.Sender == other.Sender || s.Twins != 0 && s.Twins == other.Twins
 }
 
 // Admits reports whether a relay or an edge may carry next after last. A higher epoch is not enough: one from an origin with

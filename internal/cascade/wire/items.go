@@ -163,6 +163,18 @@ type Claim struct {
 	Stream  media.StreamID
 	Standby PublicationID // the sender, if it has a priority
 	Bid
+	Dismissed Dismissal
+}
+
+// Dismissal names a standby that is being closed for want of a trail. A stock encoder's next session has only its priority in common with that one.
+type Dismissal struct {
+	Stands   bool
+	Priority int
+}
+
+func (d *Dismissal) code(c *framing.Coder) {
+	c.Flags(&d.Stands)
+	framing.Number(c, &d.Priority)
 }
 
 func (k *Claim) code(c *framing.Coder) {
@@ -170,6 +182,7 @@ func (k *Claim) code(c *framing.Coder) {
 	c.Text(&k.Stream.Stream)
 	framing.Number(c, &k.Standby)
 	c.Group(k.Bid.code)
+	c.Group(k.Dismissed.code)
 }
 
 // Bid says who claims a stream. The zero Bid is nobody's.
@@ -209,6 +222,7 @@ type OnAir struct {
 	Keys       Keys
 	Standby    PublicationID // one that the child has lately heard of
 	Bid        Bid           // the best that the child has lately heard
+	Dismissed  Dismissal     // the last that it has lately heard of
 }
 
 func (a *OnAir) code(c *framing.Coder) {
@@ -219,6 +233,7 @@ func (a *OnAir) code(c *framing.Coder) {
 	a.Keys.code(c, a.Position)
 	framing.Number(c, &a.Standby)
 	c.Group(a.Bid.code)
+	c.Group(a.Dismissed.code)
 }
 
 // Served says that a stream reaches viewers through some node.

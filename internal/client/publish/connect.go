@@ -212,5 +212,5 @@ func isFinal(err error) bool {
 // dismisses reports whether a refusal is of the sender itself, and so holds for a session that it already has.
 func dismisses(err error) bool {
 	refusal, refused := errors.AsType[*dial.RefusedError](err)
-	return refused && slices.Contains([]signal.Reason{signal.Replaced, signal.Revoked}, signal.Reason(refusal.Reason))
+	return refused && slices.Contains([]signal.Reason{signal.Replaced, signal.Revoked, signal.NeedsTrail}, signal.Reason(refusal.Reason))
 }

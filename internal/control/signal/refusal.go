@@ -22,6 +22,7 @@ const (
 	Unavailable      Reason = "unavailable"
 	NotLive          Reason = "not-live"
 	Replaced         Reason = "replaced"
+	NeedsTrail       Reason = "needs-trail" // a standby is another encoder than the sender on air, and has not said how late it may be
 	Unauthorized     Reason = "unauthorized"
 	Forbidden        Reason = "forbidden"
 	Revoked          Reason = "revoked"
@@ -117,7 +118,7 @@ func (r Reason) status() int {
 	switch r {
 	case Full, Queued, Measuring, Busy, Draining, Unfed, Unavailable:
 		return http.StatusServiceUnavailable
-	case NotLive, Replaced:
+	case NotLive, Replaced, NeedsTrail:
 		return http.StatusConflict
 	case Unauthorized:
 		return http.StatusUnauthorized

@@ -22,8 +22,12 @@ func (r Rank) SamePlace(other Rank) bool {
 }
 
 const (
-	// DefaultTrail applies to a sender that states no trail. It is the most that keeps a takeover under 5 s with a keyframe every 2 s.
+	// DefaultTrail applies to a sender that states no trail, and follows or replaces another without having stood by.
+	// It is the most that keeps a takeover under 5 s with a keyframe every 2 s.
 	DefaultTrail = 2500 * time.Millisecond
+	// UnknownTrail applies to a standby that states no trail, and has been seen to be another encoder. Such a standby is closed, but
+	// it may be connected as the sender on air fails. This is more than an SRT buffer or a hop over HLS delays a source by.
+	UnknownTrail = 30 * time.Second
 	// MaxTrail is the longest trail that a sender can state, or an origin can measure.
 	MaxTrail = 10 * time.Minute
 )

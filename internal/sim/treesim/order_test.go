@@ -14,6 +14,11 @@ import (
 
 var noTrail = signal.Trail{Stated: true}
 
+// standbyTrail returns what two encoders state in order to stand by for each other: the given trail, or else as much as the default.
+func standbyTrail(trail signal.Trail) signal.Trail {
+	return signal.Trail{Stated: true, Length: trail.OrDefault()}
+}
+
 func TestALaterEncoderThatFollowsAnotherOfItsRankRepeatsNothing(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
 		rank := pick(w, []signal.Rank{plain, backup})
@@ -248,7 +253,7 @@ func (w *world) crossWithATimestampAlone() {
 func (w *world) connectAndWatchTwoSides() {
 	both := w.connect(stockEncoder, pairings[0][:]...)
 	for i, s := range both {
-		s.unstated, s.stock, s.encoder, s.chunks = true, true, new(encoder), 1+i
+		s.rank.Trail, s.stock, s.encoder, s.chunks = standbyTrail(signal.Trail{}), true, new(encoder), 1+i
 	}
 	both[1].behind, both[1].dialAt = signal.DefaultTrail, w.now.Add(3*time.Second)
 	w.addViewers()

@@ -14,7 +14,7 @@ func (w *world) besideAStandby(e encoding, trail signal.Trail) (primary, standby
 	w.run(2 * time.Second)
 	both := w.connect(e, pairings[0][:]...)
 	for _, s := range both {
-		s.rank.Trail, s.rank.OwnEncoder, s.unstated, s.stock, s.encoder = trail, true, true, true, new(encoder)
+		s.rank.Trail, s.rank.OwnEncoder, s.unstated, s.stock, s.encoder = standbyTrail(trail), true, true, true, new(encoder)
 	}
 	primary, standby = both[0], both[1]
 	standby.chunks, standby.dialAt = e.chunks+1, w.now.Add(3*time.Second)

@@ -41,7 +41,7 @@ func TestTwoEncodersRepeatNothingAndCostOnlyTheTrail(t *testing.T) {
 		}
 		trail := w.anyTrail()
 		skip := trail.OrDefault()
-		primary, standby := w.twoEncoders(e, pairings[0], trail)
+		primary, standby := w.twoEncoders(e, pairings[0], standbyTrail(trail))
 		standby.dialAt = 0
 		w.requireFlow(skip+3*time.Second+w.upTo(2*time.Second), 200*time.Millisecond)
 
@@ -155,7 +155,7 @@ func TestMovesAndAHealBetweenSidesWithTwoEncodersRepeatNothing(t *testing.T) {
 		trail, ranks := pick(w, []signal.Trail{{}, {Stated: true, Length: w.upTo(4 * time.Second)}}), pick(w, pairings[:2])
 		both := w.connect(stockEncoder, ranks[:]...)
 		for i, s := range both {
-			s.rank.Trail, s.unstated, s.stock, s.encoder, s.chunks = trail, true, true, new(encoder), 1+i
+			s.rank.Trail, s.unstated, s.stock, s.encoder, s.chunks = standbyTrail(trail), true, true, new(encoder), 1+i
 		}
 		pick(w, both).behind = trail.OrDefault() - w.upTo(trail.OrDefault()/2+1)
 		w.run(steady + 10*time.Second)
@@ -182,7 +182,7 @@ func TestMovesAndAHealBetweenSidesWithTwoEncodersRepeatNothing(t *testing.T) {
 
 func TestRandomFaultsOfTwoEncoders(t *testing.T) {
 	eachSeed(t, *schedules/40, func(w *world) {
-		first, second := w.twoEncoders(pick(w, []encoding{stockEncoder, thin}), pairings[0], pick(w, []signal.Trail{{}, {Stated: true, Length: w.upTo(4 * time.Second)}}))
+		first, second := w.twoEncoders(pick(w, []encoding{stockEncoder, thin}), pairings[0], standbyTrail(pick(w, []signal.Trail{{}, {Stated: true, Length: w.upTo(4 * time.Second)}})))
 		both := []*sender{first, second}
 		first.stock, second.stock, second.dialAt = w.random.IntN(2) == 0, w.random.IntN(2) == 0, 0
 		for range 1 + w.random.IntN(6) {
@@ -212,7 +212,7 @@ func healWithin(t *testing.T, limit time.Duration) {
 		w.run(time.Second)
 		both := w.connect(stockEncoder, pairings[0][:]...)
 		for i, s := range both {
-			s.unstated, s.stock, s.encoder, s.chunks = true, true, new(encoder), 1+i
+			s.rank.Trail, s.stock, s.encoder, s.chunks = standbyTrail(signal.Trail{}), true, new(encoder), 1+i
 		}
 		both[1].dialAt = w.now.Add(4*time.Second + w.upTo(2*time.Second))
 		pick(w, both).behind = w.upTo(signal.DefaultTrail)
