@@ -36,7 +36,7 @@ func init() {
 	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
 	schedules["migrate-most-nodes-fail"] = schedule{migrateMostNodesFail, 0}
 	schedules["a-fourth-crash-with-an-idle-line"] = schedule{aFourthCrashWithAnIdleLine, 3}
-	knownIssues["a-short-pause-costs-a-group"] = knownIssue{"migrate-fleet-pauses", `had no video from .* which is over [12]\.\d+s`, 56, 1500}
+	schedules["migrate-fleet-pauses-early-in-a-group"] = schedule{migrateFleetPausesEarlyInAGroup, 8}
 	knownIssues["an-edge-fails-between-panels"] = knownIssue{"owner-fails-between-panels", `had no video`, 1, 300}
 	knownIssues["a-backup-fails-in-its-takeover"] = knownIssue{"backup-fails-in-its-takeover", `had no video`, 1, 3}
 	knownIssues["a-backup-fails-with-most-of-its-arbiters"] = knownIssue{"migrate-most-nodes-fail", `had no video`, 1, 3}
@@ -90,8 +90,21 @@ func hasMigrated(v *watcher) bool { return len(v.migrations) > 0 }
 // migrateFleetPauses stops every node at once, as a virtual machine's host does. That costs the pause, and no session.
 func migrateFleetPauses(w *world) {
 	w.startMigrating(between(w, 2, 4), w.withSpares)
-	crowd := w.seatMixed(12).where(isStock)
-	began, length := now(), between(w, 300*time.Millisecond, 1100*time.Millisecond)
+	w.pauseFleet(w.seatMixed(12).where(isStock), between(w, 300*time.Millisecond, 1100*time.Millisecond))
+}
+
+// migrateFleetPausesEarlyInAGroup stops the fleet just after a keyframe, where giving up the rest of the group would cost most.
+// The next frame has just reached the edges, and may not have left them.
+func migrateFleetPausesEarlyInAGroup(w *world) {
+	w.startMigrating(between(w, 2, 4), w.withSpares)
+	crowd, interval := w.seatMixed(12).where(isStock), w.layout.stream.interval()
+	w.awaitKeyframe(crowd[0])
+	time.Sleep(interval - now()%interval + between(w, 5*time.Millisecond, 15*time.Millisecond))
+	w.pauseFleet(crowd, between(w, 700*time.Millisecond, 900*time.Millisecond))
+}
+
+func (w *world) pauseFleet(crowd audience, length time.Duration) {
+	began := now()
 	for _, s := range w.servers() {
 		time.AfterFunc(length+between(w, 0, 50*time.Millisecond), w.pause(s))
 	}

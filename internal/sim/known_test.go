@@ -40,7 +40,6 @@ var knownIssues = map[string]knownIssue{
 	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
 	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "(full|measuring)"|failover as "measuring"`, 655, 5000},
 	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
-	"a-migrant-misses-a-keyframe":      {"twin-leaves", `a gap over 3s`, 109, 300},
 	"a-flood-of-senders-delays-others": {"origin-overflows", `P6: over 1 s behind live|a gap over 1s`, 26, 1500},
 }
 

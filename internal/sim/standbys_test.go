@@ -36,6 +36,24 @@ func (w *world) loseATwin(origins int) {
 	}
 }
 
+// twinLeavesAfterARequest kills an edge just as its viewer has risen to the top layer, on a keyframe that the distant encoder was asked for.
+func twinLeavesAfterARequest(w *world) {
+	_, standby := w.startTwins(3, between(w, 200*time.Millisecond, 250*time.Millisecond))
+	standby.leave()
+	time.Sleep(10 * time.Second)
+	crowd := w.seat(1, 1)
+	w.awaitTopLayer(crowd, 10*time.Second)
+	restart := w.kill(w.edge(crowd[0].edgeAt(now())))
+	w.awaitKeyframe(crowd[0]) // on the lowest layer
+	restart()
+	time.Sleep(freeze)
+	w.awaitTopLayer(crowd, 10*time.Second)
+	began := now()
+	w.kill(w.edge(crowd[0].edgeAt(now())))
+	time.Sleep(resumeWithin)
+	w.keepPicture(crowd, since(began), resumeWithin-requestGap)
+}
+
 // twinsLoseTheirVoters kills an origin and then the viewers' edges, so that for a while only one of three voters is alive.
 // Viewers who fail over then depend on periodic keyframes, and no two requests may meet as the voters return.
 func twinsLoseTheirVoters(w *world) {
@@ -104,6 +122,7 @@ func randomElections(w *world) {
 func init() {
 	schedules["random-elections"] = schedule{randomElections, 40}
 	schedules["twin-leaves"] = schedule{twinLeaves, 20}
+	schedules["twin-leaves-after-a-request"] = schedule{twinLeavesAfterARequest, 8}
 	addKnownIssue("no-majority-no-keyframe", twinLeavesTwoOrigins, `a gap over 3s`)
 	schedules["twins-lose-their-voters"] = schedule{twinsLoseTheirVoters, 20}
 	schedules["twins-origin-fails"] = schedule{twinsOriginFails, 40}

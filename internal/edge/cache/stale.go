@@ -61,7 +61,7 @@ func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration)
 	next := c.track.at(c.next)
 	if next != nil && next != c.track.newest.Load() && !c.skipping {
 		key := c.track.keyAfter(c.position)
-		c.skipping = late(next) || key != nil && key != next && now.Sub(key.arrived)-held+transit(c.bytesThrough(key)) > lastKey
+		c.skipping = late(next) && !c.waitedWithTheFeed(now, next, transit) || key != nil && key != next && now.Sub(key.arrived)-held+transit(c.bytesThrough(key)) > lastKey
 		c.skipAt = now
 	}
 	if !c.skipping {
@@ -73,6 +73,13 @@ func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration)
 	case key == nil && now.Sub(c.skipAt) > answerWithin.Duration() && next != nil && next.Position > c.position:
 		c.skipping, c.caughtUp = false, false
 	}
+}
+
+// waitedWithTheFeed reports whether a frame is late only by a stall that held up the next one too, as when the whole node was paused.
+// The frames that such a stall kept upstream are still sent. This one, which they depend on, is then judged as if it had come with them.
+func (c *Cursor) waitedWithTheFeed(now mono.Time, f *Frame, transit func(bytes int) time.Duration) bool {
+	next := c.track.at(f.number + 1)
+	return next != nil && now.Sub(next.arrived)+(next.Position-f.Position).Duration()-c.held(now)+transit(f.size) <= c.latest(next, transit)
 }
 
 // LeapIfLate drops a backlog that SkipStale would keep, once there is a keyframe to go on from.

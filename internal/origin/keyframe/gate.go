@@ -49,6 +49,7 @@ type Gate struct {
 	pace     pace
 	layers   [media.MaxLayers]rhythm
 	sentAt   mono.Time // of the last request
+	asked    Layers    // in that request
 	answers  Answers
 	answered mono.Time // the end of the last answered request's window; zero if one has been ignored since
 	retries  int       // requests in a row that have followed an ignored one
@@ -87,7 +88,9 @@ func (g *Gate) Frame(arrived mono.Time, layer media.TrackID, key bool, transit t
 // answer two in a row, since a periodic keyframe may follow one by chance.
 func (g *Gate) Keyframe(now mono.Time, layer media.TrackID) {
 	if r := &g.layers[layer]; !r.keyframe(now) {
-		r.unasked(now, now < g.opens)
+		// Browsers refresh every layer when they are asked for one. That is an answer, and no reason to put off the next request.
+		alongside := !g.asked.Has(layer) && now.Sub(g.sentAt) <= answerTime
+		r.unasked(now, now < g.opens && !alongside)
 		return
 	}
 	if g.answers != Ignores || g.answered != 0 && g.answered != g.opens {
@@ -140,7 +143,7 @@ func (g *Gate) Sent(now mono.Time, layers Layers, dueFor time.Duration) {
 		g.retries = 0
 	}
 	g.Hush(now.Add(-dueFor))
-	g.sentAt = now
+	g.sentAt, g.asked = now, layers
 	for layer := range media.TrackID(media.MaxLayers) {
 		if layers.Has(layer) {
 			g.layers[layer].asked, g.layers[layer].lost = now, false

@@ -271,3 +271,13 @@ func TestAPauseIsNeitherAnIgnoredRequestNorALongInterval(t *testing.T) {
 		}
 	}
 }
+
+func TestTheAnswerForOneLayerPutsOffNoRequestForAnother(t *testing.T) {
+	e := newEncoder(100*time.Second, true)
+	e.run(5*time.Second, 0)
+	e.run(step, Only(2))
+	e.nextKey = e.now.Add(answerTime / 2) // a distant sender
+	e.run(answerTime, 0)
+	e.run(Window-answerTime+step, Only(0))
+	e.wantRequests(t, 2)
+}

@@ -59,8 +59,9 @@ type Asker struct {
 	retryAt mono.Time // before which it prepares none: after its start, or a round that was lost
 	round   *round
 
-	checkedAt mono.Time // when the check that awaits its answer was first sent; zero if none does
-	recheckAt mono.Time // before which another check is of no use
+	checkedAt mono.Time     // when the check that awaits its answer was first sent; zero if none does
+	recheckAt mono.Time     // before which another check is of no use
+	trip      time.Duration // that the last answered check took
 }
 
 // NewAsker returns the asker for a session at this node. Name it before its first Step.
@@ -109,15 +110,19 @@ func (a *Asker) Step(now mono.Time, checker Checker, due, shared bool) bool {
 }
 
 func (a *Asker) begin(now mono.Time, checker Checker, due, shared bool) bool {
-	if a.shared = shared; !due || now < max(a.clearAt, a.retryAt) {
+	if a.shared = shared; !due || now < a.retryAt {
+		return false
+	}
+	// A request on a dead path would get no receipt, and would bar the encoder's other connections until it lapsed.
+	// So a check goes first, timed to be answered as the last request's spacing ends.
+	if shared && a.checkedAt == 0 && now >= max(a.recheckAt, a.clearAt.Add(-a.trip)) {
+		a.check(now, checker)
+	}
+	if now < a.clearAt {
 		return false
 	}
 	if a.beganAt = now; !shared {
 		return a.own || a.claims && a.peer.holds(now, a.holder)
-	}
-	// A request on a dead path would get no receipt, and would bar the encoder's other connections until it lapsed.
-	if a.checkedAt == 0 && now >= a.recheckAt {
-		a.check(now, checker)
 	}
 	a.phase, a.round = polling, a.peer.canvass(now, Poll, Record{Holder: a.holder})
 	return false
@@ -147,6 +152,9 @@ func (a *Asker) awaitBallot(now mono.Time, due bool) bool {
 func (a *Asker) Sent(now mono.Time, checker Checker) time.Duration {
 	a.phase, a.clearAt = open, now.Add(longestTrip+Spacing)
 	a.check(now, checker)
+	if a.shared { // its check may have begun ahead of time
+		return max(now.Sub(a.beganAt), a.trip)
+	}
 	return now.Sub(a.beganAt)
 }
 
@@ -207,7 +215,7 @@ func (a *Asker) check(now mono.Time, checker Checker) {
 // followCheck repeats the latest check when that is due, and reports whether it has been answered.
 func (a *Asker) followCheck(now mono.Time, checker Checker) bool {
 	if a.checkedAt != 0 && !checker.Checking() {
-		a.checkedAt, a.recheckAt = 0, now.Add(soonestCheck)
+		a.trip, a.checkedAt, a.recheckAt = now.Sub(a.checkedAt), 0, now.Add(soonestCheck)
 	}
 	if a.checkedAt != 0 && now >= a.recheckAt {
 		checker.Check()

@@ -305,3 +305,15 @@ func TestASenderThatIsFurtherAwayThanARoundLastsIsAsked(t *testing.T) {
 		}
 	})
 }
+
+func TestADistantSenderIsAskedAgainOneRoundTripAfterTheSpacing(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		w.build(3, 0)
+		s := w.connect(w.nodes[0])
+		s.trip = 25 * step // each way
+		w.requireAsked(s, 10*time.Second)
+		for range 5 {
+			w.requireAsked(s, Spacing+2*s.trip+20*step) // the rest is for the poll and the ballot
+		}
+	})
+}
