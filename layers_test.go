@@ -49,7 +49,7 @@ var layers = []struct {
 		web internal/control/fleet internal/control/rpc internal/control/peers internal/control/replica internal/control/revocation internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/webhook internal/ops/admin internal/ops/hostcheck internal/ops/calibrate
 		internal/packager/cmaf internal/packager/hls internal/packager/recording internal/packager internal/node`},
 	{client, `internal/client/retry internal/client/dial internal/client/publish internal/client/viewer client
-		internal/ingest/rtmp internal/ingest/srt internal/ingest`},
+		internal/ingest/clock internal/ingest/picture internal/ingest/rtmp internal/ingest/srt internal/ingest`},
 	{judge, `lab/synth lab/record lab/check`},
 	{lab, `scenarios lab/internal/oneline lab/link lab/handshake lab/senders lab/audience lab/scenario lab/report lab/meeting lab/run lab/bench/card lab/bench/floor lab/bench`},
 	{program, `internal/base/testkit internal/packager/hlstest internal/sim/simnet internal/sim/virtual internal/sim cmd/spillway cmd/spillway-lab`},

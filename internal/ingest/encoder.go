@@ -3,7 +3,6 @@ package ingest
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -14,19 +13,20 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/ingest/picture"
 )
 
 const (
 	// stallTimeout ends a feed that brings no audio or video. Its first packet has maxSRTLatency longer.
 	stallTimeout  = 5 * time.Second
 	maxSRTLatency = 5 * time.Second
-	// A feed may be published afresh once in restartInterval, after a burst of restartBurst.
-	restartInterval, restartBurst = 2 * time.Second, 8
+	// A feed's tracks may change once in changeInterval, after a burst of changeBurst.
+	changeInterval, changeBurst = 2 * time.Second, 8
 )
 
 var (
-	errStalled       = signal.Refuse(signal.BadRequest, "no audio or video has come for %v", stallTimeout)
-	errTracksChanged = errors.New("its tracks have changed")
+	errStalled  = signal.Refuse(signal.BadRequest, "no audio or video has come for %v", stallTimeout)
+	errRestless = signal.Refuse(signal.BadRequest, "the feed keeps starting again: its tracks change more than once in %v", changeInterval)
 )
 
 // encoder is an admitted connection.
@@ -60,7 +60,6 @@ func (e *encoder) absence() time.Duration {
 }
 
 // run accepts the call and publishes its feed. It returns the reason for the end, once the sessions have been closed.
-// A session's tracks and clock are fixed, so a feed that changes either is published afresh.
 func (e *encoder) run(call feed.Call, doors doors, tools tools, log *slog.Logger) (cause error) {
 	defer e.end(nil)
 	source, err := call.Accept()
@@ -73,34 +72,25 @@ func (e *encoder) run(call feed.Call, doors doors, tools tools, log *slog.Logger
 	defer context.AfterFunc(e.life, call.Interrupt)()
 	watchdog := time.AfterFunc(stallTimeout+maxSRTLatency, func() { e.end(errStalled) })
 	defer watchdog.Stop()
-	restarts := rate.NewLimiter(rate.Every(restartInterval), restartBurst)
-	current := new(pipeline)
-	defer func() { current.close(cause) }()
+	pictures, changes := picture.NewSource(source), rate.NewLimiter(rate.Every(changeInterval), changeBurst)
+	p := newPipeline(e, doors, tools, log)
+	defer func() { p.close(cause) }()
 	for {
-		packet, err := source.Read()
+		packet, err := pictures.Read()
 		if err := cmp.Or(context.Cause(e.life), err); err != nil {
 			return err
 		}
-		now := mono.Now()
-		e.heardAt.Store(int64(now))
+		e.heardAt.Store(int64(mono.Now()))
 		watchdog.Reset(stallTimeout)
-		if err = errTracksChanged; slices.Equal(source.Tracks(), current.tracks) {
-			err = current.write(now, packet)
-		}
-		if errors.Is(err, errTracksChanged) || errors.Is(err, errClockJumped) {
-			if !restarts.Allow() {
-				return signal.Refuse(signal.BadRequest, "the feed keeps starting again: %v", err)
+		if tracks := pictures.Tracks(); !slices.Equal(tracks, p.tracks) {
+			if !changes.Allow() {
+				return errRestless
 			}
-			if current.tracks != nil {
-				log.Warn("a feed is published afresh", "stream", e.stream.String(), "because", err)
-			}
-			current.close(err)
-			current = &pipeline{address: e.address, doors: doors, tools: tools, log: log, fail: e.end, counts: &e.counts, epoch: time.Now().Add(-packet.DTS)}
-			if err = current.open(source.Tracks()); err == nil {
-				err = current.write(now, packet)
+			if err := p.setTracks(tracks); err != nil {
+				return err
 			}
 		}
-		if err != nil {
+		if err := p.write(packet); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,6 @@
 // Package ingest is the gateway that takes encoders' feeds by RTMP and SRT, and publishes them by WHIP.
 //
-//	rtmp, srt -> pace -> video or ffmpeg -> output -> a primary and a standby origin
+//	rtmp, srt -> picture -> clock -> video or ffmpeg -> outlet -> output -> a primary and a standby origin
 //
 // It holds no cluster secret. Each encoder's stream key is a publish token, which the gateway shows to the fleet.
 // Each feed has a goroutine that reads it, and that goroutine never waits for ffmpeg or for an origin.

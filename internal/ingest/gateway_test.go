@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"log/slog"
@@ -30,6 +31,7 @@ type world struct {
 	*Gateway
 	mu      sync.Mutex
 	origins string
+	twins   string                // the first name that an offer has given
 	offers  map[string]url.Values // the latest, by stream and label
 }
 
@@ -81,7 +83,7 @@ func (w *world) takeOffers() (offers []string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for key, query := range w.offers {
-		if strings.HasPrefix(query.Get("label"), query.Get("twins")+"-") {
+		if w.twins = cmp.Or(w.twins, query.Get("twins")); query.Get("twins") == w.twins && w.twins != "" {
 			query.Set("twins", "both")
 		}
 		query.Del("waited") // which the publisher adds to an offer that it repeats
@@ -173,7 +175,9 @@ func TestBadFeedsEndAndHarmNoOther(t *testing.T) {
 		const other = "cup/other?token=good"
 		w.call(other, stallsAt(time.Second)).want(t, 6100*time.Millisecond, "no audio or video has come")
 		w.call(other, edits(func(*feed.Packet) { panic("in a library") })).want(t, time.Second, "cannot read this feed")
-		w.call(other, edits(func(p *feed.Packet) { p.DTS = -p.DTS * 100 })).want(t, time.Second, "keeps starting again")
+		w.call(other, func(c *caller) {
+			c.edit = func(p *feed.Packet) { c.tracks = []feed.Track{{Codec: feed.Opus, Language: p.DTS.String()}} }
+		}).want(t, time.Second, "keeps starting again")
 		w.call(other, edits(func(p *feed.Packet) { p.Data = make([]byte, 1200) })).want(t, time.Second, "lower the audio bitrate")
 		w.call(other, func(c *caller) { c.tracks[0].Codec = "G.711" }).want(t, time.Second, "set the encoder to AAC")
 		w.call("cup/game?token=good").want(t, 2*time.Second, "another encoder is sending")
@@ -230,15 +234,36 @@ func TestEachStreamGetsAStandbyOnceTheFleetHasASecondOrigin(t *testing.T) {
 	})
 }
 
-func TestTheOriginMustProvePicturesWhoseEndsAreInferred(t *testing.T) {
-	for _, inferred := range []bool{false, true} {
+// Each new session has a new label. Only video that begins late needs one, and that is a twin of the first.
+func TestATrackThatBeginsLateOrJumpsRestartsNoOther(t *testing.T) {
+	audio, commentary, video := feed.Track{Codec: feed.Opus}, feed.Track{ID: 1, Codec: feed.Opus}, feed.Track{ID: 2, Video: true, Codec: feed.H264}
+	for name, c := range map[string]struct {
+		before, after []feed.Track
+		jump          time.Duration
+		sessions      int
+	}{
+		"a jump":            {[]feed.Track{video, audio}, []feed.Track{video, audio}, time.Minute, 1},
+		"late audio":        {[]feed.Track{video}, []feed.Track{video, audio}, 0, 1},
+		"audio that ends":   {[]feed.Track{video, audio}, []feed.Track{video}, 0, 1},
+		"a late commentary": {[]feed.Track{video, audio}, []feed.Track{video, audio, commentary}, 0, 2},
+		"late video":        {[]feed.Track{audio}, []feed.Track{video, audio}, 0, 2},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			w := newWorld(t, Config{Doors: []string{"http://door"}, MaxFeeds: 1})
-			w.call("cup/game?token=good", func(c *caller) {
-				c.tracks = append(c.tracks, feed.Track{ID: 1, Video: true, Codec: feed.H264, EndsInferred: inferred})
-			}).want(t, 3*time.Second, "")
-			if got := w.takeOffers(); len(got) != 1 || strings.Contains(got[0], "markers=exact") == inferred {
-				t.Errorf("with inferred ends %v, the offers went to %q", inferred, got)
+			w, pictures := newWorld(t, Config{Doors: []string{"http://door"}, MaxFeeds: 1}), film(500, 10, func(int) bool { return true })
+			w.call("cup/game?token=good", func(encoder *caller) {
+				encoder.tracks = c.before
+				encoder.edit = func(p *feed.Packet) {
+					if p.Track = encoder.tracks[p.Track].ID; p.Track == video.ID {
+						p.Data, pictures = pictures[0].Data, pictures[1:]
+					}
+					if p.DTS > 3*time.Second {
+						encoder.tracks, p.DTS, p.PTS = c.after, p.DTS+c.jump, p.PTS+c.jump
+					}
+				}
+			}).want(t, 8*time.Second, "")
+			offers := w.takeOffers()
+			if len(offers) != c.sessions || slices.ContainsFunc(offers, func(offer string) bool { return !strings.Contains(offer, "twins=both") }) {
+				t.Errorf("with %s, the offers went to %q", name, offers)
 			}
 		})
 	}
@@ -272,7 +297,7 @@ func TestASessionThatAProxyRefusedIsOpenedAgainWhileTheOtherLives(t *testing.T) 
 func requireStandbyToAskOn(t *testing.T, stream string) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWorld(t, Config{Doors: []string{"http://door"}})
-		out := &output{address: testkit.Must(parseAddress("cup/"+stream+"?token=good", w.defaults)), doors: w.doors, audio: true, log: w.log, open: new(atomic.Int64)}
+		out := &output{destination: destination{address: testkit.Must(parseAddress("cup/"+stream+"?token=good", w.defaults)), doors: w.doors, log: w.log, open: new(atomic.Int64)}}
 		out.set(first, new(publish.Publisher))
 		go out.publish(t.Context(), second, func() {})
 		time.Sleep(10 * time.Second)

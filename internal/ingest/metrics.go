@@ -27,7 +27,7 @@ func newReasonCounter(name, help string) *prometheus.CounterVec {
 	counter := prometheus.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, []string{"reason"})
 	for _, reason := range []signal.Reason{
 		signal.BadRequest, signal.Unauthorized, signal.Forbidden, signal.Revoked, signal.UnsupportedCodec, signal.UnsupportedType,
-		signal.TooLarge, signal.Full, signal.Replaced, signal.Unavailable, feed.InUse,
+		signal.TooLarge, signal.Full, signal.Replaced, signal.Unavailable, feed.InUse, feed.PacketLoss,
 	} {
 		counter.WithLabelValues(string(reason))
 	}

@@ -40,8 +40,9 @@ func TestMetricsFollowFeedsAndRefusals(t *testing.T) {
 		w.call("cup/game?token=good", edits(func(p *feed.Packet) { p.AfterLoss = p.DTS == 100*time.Millisecond }))
 		w.call("cup/game?token=good&priority=2", edits(func(p *feed.Packet) {
 			if p.DTS == 20*time.Millisecond {
-				time.Sleep(2900 * time.Millisecond)
+				time.Sleep(2880 * time.Millisecond)
 			}
+			p.DTS = p.DTS * 5 / 2 // a backlog that drains
 		}))
 		time.Sleep(3010 * time.Millisecond)
 		metrics := get(w.monitor(), "/metrics").Body.String()

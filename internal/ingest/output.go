@@ -41,21 +41,13 @@ const (
 
 func (r role) String() string { return [roles]string{"first", "second"}[r] }
 
-// output publishes one stream to two origins, and opens each session again by itself.
+// output publishes one stream with a fixed number of layers to two origins, and opens each session again by itself.
 // Its first fields are set before start. After that, any goroutine may write to it.
 type output struct {
-	address
-	doors  doors
-	epoch  time.Time // when the feed's clock read zero
+	destination
 	layers int
-	audio  bool
-	log    *slog.Logger
-	fail   func(error)   // hears that the fleet has refused the stream for good, and that no session is left
-	open   *atomic.Int64 // counts its sessions that are open
 
-	endsInferred bool // the gateway cannot vouch for its markers, so the origin must prove each picture whole
-
-	id        string // tells its sessions' labels from another gateway's
+	id        string // tells its sessions' labels from any other's
 	stop      context.CancelCauseFunc
 	sessions  sync.WaitGroup
 	keyed     chan struct{} // closed at the first frame that could go on air
@@ -67,12 +59,18 @@ type output struct {
 	opening    []func(*publish.Session)
 }
 
-func (o *output) start() {
+// start opens the sessions, once those of the output that it replaces have closed. That may be nil.
+func (o *output) start(replaced *output) {
 	var ctx context.Context
 	ctx, o.stop = context.WithCancelCause(context.Background())
 	o.id, o.keyed, o.holding = rand.Text(), make(chan struct{}), true
 	connecting, connected := context.WithTimeout(ctx, openingTime)
-	o.sessions.Go(func() { o.publish(ctx, first, connected) })
+	o.sessions.Go(func() {
+		if replaced != nil {
+			replaced.close(errLayersChanged)
+		}
+		o.publish(ctx, first, connected)
+	})
 	o.sessions.Go(func() {
 		// Only the first session gets the opening keyframe, so that two origins do not both put the stream on air.
 		<-connecting.Done()
@@ -167,15 +165,16 @@ func hangUp(publisher *publish.Publisher, cause error) {
 
 // config describes a session. It does not say encoder=own, since the two sessions share an encoder.
 // Neither needs a permit to ask it, though: RTMP and SRT carry no keyframe requests, and the offer says so.
+// It always offers audio, which can then begin at any time.
 func (o *output) config(r role) publish.Config {
 	label := func(r role) []string { return []string{o.id + "-" + r.String()} }
-	query := url.Values{"priority": {strconv.Itoa(o.priority)}, "label": label(r), "apart-from": label(second - r), "twins": {o.id}}
+	query := url.Values{"priority": {strconv.Itoa(o.priority)}, "label": label(r), "apart-from": label(second - r), "twins": {o.twins}}
 	if o.trail != "" {
 		query.Set("trail", o.trail)
 	}
 	config := publish.Config{
 		Endpoint: endpoint(o.doors.urls[0], o.stream) + "?" + query.Encode(), Doors: o.doors.urls[1:], Signaller: o.doors.signaller(o.token),
-		Codec: media.H264, Audio: o.audio, Deaf: true, UnstatedMarkers: o.endsInferred, Options: dial.Options{Wire: dial.SegmentedWire},
+		Codec: media.H264, Audio: true, Deaf: true, Options: dial.Options{Wire: dial.SegmentedWire},
 	}
 	for layer := range o.layers {
 		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer)})

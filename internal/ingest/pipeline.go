@@ -2,236 +2,181 @@ package ingest
 
 import (
 	"cmp"
+	"crypto/rand"
+	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ingest/clock"
 	"spillway.example/spillway/internal/ingest/feed"
-	"spillway.example/spillway/internal/ingest/ffmpeg"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/media/codec/opus"
 )
 
 // warningInterval is the least time between two lines of the log about the same lasting trouble.
 const warningInterval = 30 * time.Second
 
-var errHugeOpus = signal.Refuse(signal.TooLarge, "an Opus frame is over %d bytes: lower the audio bitrate, or set its frames to 20 ms", media.MaxPayload)
+var errTrackGone = errors.New("the feed no longer has its track")
 
-var errNoEntryPoint = signal.Refuse(signal.UnsupportedCodec, "the video has had no keyframe to begin at for %v: set a keyframe every 2 s", keyframeTimeout)
-
-// sink takes one track's packets. An error ends the feed.
-type sink func(feed.Packet) error
-
-// route is the way of one of the feed's tracks.
-type route struct {
-	pace    pace
-	sink    sink
-	dropped bool // the latest packet was too late
-}
-
-// pipeline publishes a feed for as long as its tracks and its clock stay the same.
-// The video and the first audio track make the stream. Each further audio track is a commentary, a stream of its own.
+// pipeline publishes a feed. The video and the first audio track make the stream. Each further audio track is a commentary,
+// a stream of its own. When the tracks change, those that keep their places go on undisturbed.
 type pipeline struct {
-	address address
-	doors   doors
-	tools   tools
-	log     *slog.Logger
-	fail    func(error) // ends the feed, from any goroutine
-	epoch   time.Time   // when the feed's clock read zero
-	counts  *feedCounts
+	main   destination
+	tools  tools
+	log    *slog.Logger
+	counts *feedCounts
+	clock  clock.Clock
 
-	tracks     []feed.Track
-	routes     map[int]*route
-	converters []*ffmpeg.Converter
-	outputs    []*output
+	tracks  []feed.Track
+	routes  map[int]*route     // by track
+	outlets map[string]*outlet // by stream
+	closing sync.WaitGroup
 }
 
-// open lays a route for each track, and begins to connect to the origins.
-func (p *pipeline) open(tracks []feed.Track) error {
-	p.tracks, p.routes = tracks, map[int]*route{}
-	var video, audio []feed.Track
-	var codecs []feed.Codec
-	for _, track := range tracks {
-		if codecs = append(codecs, track.Codec); track.Video {
-			video = append(video, track)
-		} else {
-			audio = append(audio, track)
-		}
+// place is where a track is published.
+type place struct {
+	track  feed.Track
+	stream string
+	layer  int // of video
+}
+
+func newPipeline(e *encoder, doors doors, tools tools, log *slog.Logger) *pipeline {
+	p := &pipeline{tools: tools, log: log, counts: &e.counts, routes: map[int]*route{}, outlets: map[string]*outlet{}}
+	p.main = destination{address: e.address, doors: doors, twins: rand.Text(), log: log.With("stream", e.stream.String()), fail: e.end, open: &e.counts.sessions}
+	warnings := rate.Sometimes{First: feed.MaxTracks, Interval: warningInterval}
+	p.clock.Dropped = func() { p.counts.late.Add(1) }
+	p.clock.Corrected = func(track feed.Track, by time.Duration) {
+		warnings.Do(func() {
+			p.main.log.Warn("a track's timestamps have jumped or stood still, and are corrected", "codec", track.Codec, "by", by.Round(time.Millisecond))
+		})
 	}
-	main := p.newOutput(p.address.stream.Stream)
-	main.fail, main.open = p.fail, &p.counts.sessions
-	if err := p.routeVideo(video, main); err != nil {
+	return p
+}
+
+// setTracks gives each track a route, and begins to connect to the origins.
+func (p *pipeline) setTracks(tracks []feed.Track) error {
+	event := "a feed's tracks have changed"
+	if p.tracks == nil {
+		p.main.epoch, event = time.Now(), "a feed has begun"
+	}
+	p.tracks = tracks
+	p.clock.SetTracks(tracks)
+	places, layers, err := p.placesOf(tracks)
+	if err != nil {
 		return err
 	}
-	if len(audio) > 0 {
-		if err := p.routeAudio(audio[0], main); err != nil {
+	maps.DeleteFunc(p.routes, func(_ int, r *route) bool {
+		gone := !slices.Contains(places, r.place)
+		if gone {
+			r.close()
+		}
+		return gone
+	})
+	main := p.outletOf(p.main.stream.Stream)
+	for _, at := range places {
+		if p.routes[at.track.ID] != nil {
+			continue
+		}
+		out := p.outletOf(at.stream)
+		switch r, err := newRoute(at, out, p.tools); {
+		case err == nil:
+			p.routes[at.track.ID] = r
+		case out == main:
 			return err
+		default:
+			out.fail(err)
 		}
 	}
-	main.log.Info("a feed has begun", "tracks", codecs, "priority", p.address.priority)
-	p.outputs = append(p.routeCommentaries(audio), main)
-	for _, out := range p.outputs {
-		out.start()
-	}
-	return nil
-}
-
-func (p *pipeline) newOutput(stream string) *output {
-	out := &output{address: p.address, doors: p.doors, epoch: p.epoch, open: new(atomic.Int64)}
-	out.stream.Stream = stream
-	out.log = p.log.With("stream", out.stream.String())
-	return out
-}
-
-func (p *pipeline) routeVideo(tracks []feed.Track, out *output) error {
-	if len(tracks) > 0 && p.tools.ladder != nil {
-		job, ok := p.tools.ladder.From(tracks[0].Codec)
-		if !ok {
-			return signal.Refuse(signal.UnsupportedCodec, "the video is %s: set the encoder to H.264 or HEVC", tracks[0].Codec)
+	routes := slices.Collect(maps.Values(p.routes))
+	for stream, out := range p.outlets {
+		switch {
+		case out == main:
+			out.setLayers(layers)
+		case slices.ContainsFunc(routes, func(r *route) bool { return r.out == out }):
+			out.setLayers(0)
+		default:
+			delete(p.outlets, stream)
+			p.closing.Go(func() { out.close(errTrackGone) })
 		}
-		var layers []sink
-		for range p.tools.ladder {
-			layers = append(layers, videoSink(out))
-		}
-		p.convert(tracks[0], job, out, layers...)
-		return nil
 	}
-	if len(tracks) > media.MaxLayers {
-		return signal.Refuse(signal.TooLarge, "the feed has %d video tracks, and a stream has at most %d layers", len(tracks), media.MaxLayers)
-	}
+	var codecs []feed.Codec
 	for _, track := range tracks {
-		if track.Codec != feed.H264 {
-			return needsLadder("the video is "+string(track.Codec), "set the encoder to H.264")
+		codecs = append(codecs, track.Codec)
+	}
+	p.main.log.Info(event, "tracks", codecs, "priority", p.main.priority)
+	return nil
+}
+
+// placesOf returns the place of each track that is published, and how many layers the stream has.
+func (p *pipeline) placesOf(tracks []feed.Track) (places []place, layers int, _ error) {
+	stream := p.main.stream.Stream
+	var audio []feed.Track
+	for _, track := range tracks {
+		if !track.Video {
+			audio = append(audio, track)
+		} else if p.tools.ladder == nil || layers == 0 {
+			places, layers = append(places, place{track, stream, layers}), max(layers+1, len(p.tools.ladder))
 		}
-		p.routes[track.ID] = &route{sink: videoSink(out)}
-		out.endsInferred = out.endsInferred || track.EndsInferred
 	}
-	return nil
-}
-
-func (p *pipeline) routeAudio(track feed.Track, out *output) error {
-	switch job, convertible := ffmpeg.ToOpus(track.Codec); {
-	case track.Codec == feed.Opus:
-		p.routes[track.ID] = &route{sink: audioSink(out)}
-	case !convertible:
-		return signal.Refuse(signal.UnsupportedCodec, "the audio is %s: set the encoder to AAC, or to stereo Opus", track.Codec)
-	case p.tools.noOpus != nil:
-		return signal.Refuse(signal.UnsupportedCodec, "the gateway cannot convert %s to Opus, because %v: install ffmpeg there, or set the encoder to Opus", track.Codec, p.tools.noOpus)
-	default:
-		p.convert(track, job, out, audioSink(out))
+	if layers > media.MaxLayers {
+		return nil, 0, signal.Refuse(signal.TooLarge, "the feed has %d video tracks, and a stream has at most %d layers", layers, media.MaxLayers)
 	}
-	return nil
-}
-
-// routeCommentaries routes every audio track but the first. The stream goes on without any that cannot be published.
-func (p *pipeline) routeCommentaries(audio []feed.Track) (outputs []*output) {
 	languages := make([]string, len(audio))
-	copy(languages, p.address.languages)
+	copy(languages, p.main.languages)
 	for i, track := range audio {
 		languages[i] = cmp.Or(languages[i], track.Language)
 	}
-	for i, name := range commentaryNames(p.address.stream.Stream, languages) {
-		out := p.newOutput(name)
-		out.fail = func(err error) { out.log.Error("a commentary is not published", "error", err) }
-		err := signal.CheckName("stream", name)
-		if err == nil {
-			err = p.routeAudio(audio[i+1], out)
-		}
-		if err != nil {
-			out.fail(err)
-			continue
-		}
-		outputs = append(outputs, out)
+	streams := append([]string{stream}, commentaryNames(stream, languages)...)
+	for i, track := range audio {
+		places = append(places, place{track: track, stream: streams[i]})
 	}
-	return outputs
+	return places, layers, nil
 }
 
-// convert routes a track through ffmpeg, to one sink for each of the job's outputs.
-func (p *pipeline) convert(track feed.Track, job ffmpeg.Job, out *output, sinks ...sink) {
-	converter := ffmpeg.NewConverter(p.tools.ffmpeg, job, func(i int, packet feed.Packet) {
-		if err := sinks[i](packet); err != nil {
-			out.fail(err)
+// outletOf returns a stream's outlet, which may be new. The feed goes on without a commentary that cannot be published.
+func (p *pipeline) outletOf(stream string) *outlet {
+	if p.outlets[stream] == nil {
+		to := p.main
+		if stream != to.stream.Stream {
+			to.stream.Stream, to.open = stream, new(atomic.Int64)
+			to.log = p.log.With("stream", to.stream.String())
+			to.fail = func(err error) { to.log.Error("a commentary is not published", "error", err) }
 		}
-	}, out.log.With("converting", track.Codec))
-	p.converters = append(p.converters, converter)
-	p.routes[track.ID] = &route{sink: func(packet feed.Packet) error {
-		if converter.Write(packet); converter.Stranded() > keyframeTimeout {
-			return errNoEntryPoint
-		}
-		return nil
-	}}
-}
-
-// videoSink adds a layer to an output that has not started.
-func videoSink(out *output) sink {
-	index, warnings := out.layers, rate.Sometimes{Interval: warningInterval}
-	out.layers++
-	layer := newLayer(func(cause error) {
-		warnings.Do(func() { out.log.Warn("the video freezes until its next keyframe", "track", index, "because", cause) })
-	})
-	return func(packet feed.Packet) error {
-		frame, err := layer.take(packet)
-		if frame != nil {
-			out.writeVideo(index, packet.PTS, frame)
-		}
-		return err
+		p.outlets[stream] = &outlet{destination: to}
 	}
-}
-
-// audioSink adds audio to an output that has not started.
-func audioSink(out *output) sink {
-	var clock audioClock
-	warnings := rate.Sometimes{Interval: warningInterval}
-	out.audio = true
-	return func(packet feed.Packet) error {
-		pts := packet.PTS
-		for _, part := range opus.Fit(packet.Data, media.MaxPayload) {
-			length, fits := feed.OpusDuration(part), len(part) <= media.MaxPayload
-			if !fits && !clock.started { // later, the stream is on air, and better off without this frame than ended
-				return errHugeOpus
-			}
-			if at, keep := clock.stamp(pts, length, packet.AfterLoss); !fits {
-				warnings.Do(func() { out.log.Warn("some audio is dropped", "because", errHugeOpus) })
-			} else if keep {
-				out.writeAudio(at, part)
-			}
-			pts += length
-		}
-		return nil
-	}
+	return p.outlets[stream]
 }
 
 // write sends a packet on its way, unless it is too late.
-func (p *pipeline) write(now mono.Time, packet feed.Packet) error {
-	r := p.routes[packet.Track]
-	if r == nil {
+func (p *pipeline) write(packet feed.Packet) error {
+	if p.routes[packet.Track] == nil {
 		return nil
 	}
 	if p.counts.bytes.Add(int64(len(packet.Data))); packet.AfterLoss {
 		p.counts.losses.Add(1)
 	}
-	late, err := r.pace.observe(now, packet.DTS)
-	packet.AfterLoss, r.dropped = packet.AfterLoss || r.dropped, late
-	if late {
-		p.counts.late.Add(1)
-		return err
+	ready, err := p.clock.Add(time.Since(p.main.epoch), packet)
+	for _, packet := range ready {
+		if r := p.routes[packet.Track]; r != nil {
+			r.write(packet)
+		}
 	}
-	return r.sink(packet)
+	return err
 }
 
-// close ends the children and the sessions. It may be called on the zero pipeline.
+// close ends the children and the sessions.
 func (p *pipeline) close(cause error) {
-	var closing sync.WaitGroup
-	for _, converter := range p.converters {
-		closing.Go(converter.Close)
+	for _, r := range p.routes {
+		p.closing.Go(r.close)
 	}
-	for _, out := range p.outputs {
-		closing.Go(func() { out.close(cause) })
+	for _, out := range p.outlets {
+		p.closing.Go(func() { out.close(cause) })
 	}
-	closing.Wait()
+	p.closing.Wait()
 }

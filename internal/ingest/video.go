@@ -21,6 +21,9 @@ var (
 	errNoKeyframe = needsLadder("the video has no usable IDR keyframes", "set a keyframe every 2 s, with SPS and PPS, and turn off intra refresh and open GOP")
 	errHugeFrame  = signal.Refuse(signal.TooLarge, "a frame is over %d kB: lower the encoder's bitrate or buffer size", media.MaxFramePayloads*media.MaxPayload/1000)
 
+	errKeyframesLost = signal.Refuse(feed.PacketLoss, "parts of the video keep being lost, and no keyframe has come whole for %v: "+
+		"raise --srt-latency to four round trips or more, lower the bitrate, and set a keyframe every 2 s", keyframeTimeout)
+
 	errLoss = errors.New("part of the feed was lost, or came too late")
 )
 
@@ -36,6 +39,7 @@ type layer struct {
 
 	state        layerState
 	waitingSince time.Duration // on the feed's clock
+	lostAgain    bool          // since then, so a keyframe may have been sent
 }
 
 type layerState uint8
@@ -54,6 +58,7 @@ func (l *layer) take(p feed.Packet) (*media.Frame, error) {
 	if p.AfterLoss {
 		missing = media.MaxFramePayloads // any amount, so it may have held new parameter sets
 	}
+	l.lostAgain = l.state == awaitingKeyframe && (l.lostAgain || p.AfterLoss)
 	if p.AfterLoss || l.state == unstarted {
 		l.await(p.DTS, errLoss)
 	}
@@ -79,10 +84,12 @@ func (l *layer) take(p feed.Packet) (*media.Frame, error) {
 		return nil, needsLadder("the video is "+pixels, "set the encoder to 8-bit 4:2:0")
 	case l.state == flowing:
 		return frame, nil
-	case p.DTS-l.waitingSince > keyframeTimeout:
-		return nil, errNoKeyframe
+	case p.DTS-l.waitingSince <= keyframeTimeout:
+		return nil, nil
+	case l.lostAgain:
+		return nil, errKeyframesLost
 	}
-	return nil, nil
+	return nil, errNoKeyframe
 }
 
 func (l *layer) await(dts time.Duration, cause error) {

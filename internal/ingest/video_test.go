@@ -60,6 +60,20 @@ func TestVideoWithoutKeyframesIsRefused(t *testing.T) {
 	}
 }
 
+func TestLossesThatHitEveryKeyframeAreNamed(t *testing.T) {
+	const period = 50
+	l, packets := newLayer(func(error) {}), film(500, period, func(int) bool { return true })
+	var err error
+	for i := 0; i < len(packets) && err == nil; i++ {
+		if packets[i].AfterLoss = i%period == 1; i%period != 0 {
+			_, err = l.take(packets[i])
+		}
+	}
+	if err == nil || refusalOf(err).Reason != feed.PacketLoss {
+		t.Errorf("the feed ended with %v", err)
+	}
+}
+
 func FuzzLayer(f *testing.F) {
 	packets := film(2, 2, func(i int) bool { return i == 0 })
 	f.Add(packets[0].Data, packets[1].Data)

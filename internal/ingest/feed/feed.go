@@ -33,8 +33,13 @@ var (
 // ErrWantsToPlay refuses a caller that is not an encoder.
 var ErrWantsToPlay = signal.Refuse(signal.BadMethod, "the gateway takes feeds, and plays none")
 
-// InUse is the reason for refusing an encoder while another sends to the same address. Only the gateway gives it.
-const InUse signal.Reason = "in-use"
+// Only the gateway gives these reasons.
+const (
+	// InUse refuses an encoder while another sends to the same address.
+	InUse signal.Reason = "in-use"
+	// PacketLoss ends a feed that loses too much for its video to play.
+	PacketLoss signal.Reason = "packet-loss"
+)
 
 // Codec is a coding format, by the name that error messages use.
 type Codec string
@@ -64,17 +69,18 @@ type Track struct {
 	Video    bool
 	Codec    Codec
 	Language string // as the feed states it, if it does
-	// EndsInferred says that the container does not mark the end of a picture, so a packet may lack its last part.
-	EndsInferred bool
 }
 
-// Packet is one whole picture, one Opus packet, or one or more frames of other audio. Its receiver owns the data.
+// Packet is some video, one Opus packet, or one or more frames of other audio. Its receiver owns the data.
+// A protocol cuts video wherever the sender has, and package picture makes one packet of each picture.
 type Packet struct {
 	Track    int // a Track's ID
 	PTS, DTS time.Duration
 	Data     []byte
 	// AfterLoss says that some of the track may be missing before this packet.
 	AfterLoss bool
+	// Untimed says that a piece of video has no timestamps, as a transport stream allows.
+	Untimed bool
 }
 
 // Source yields a feed's packets. One goroutine uses it.

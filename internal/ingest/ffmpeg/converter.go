@@ -39,6 +39,7 @@ type Converter struct {
 	first     feed.Packet // the child's
 	lastDTS   time.Duration
 	enteredAt time.Time // when a child last ran, or could have begun
+	losses    int       // since then
 	format    sourceFormat
 	probe     probe
 
@@ -77,7 +78,9 @@ func (c *Converter) Write(packet feed.Packet) {
 	}
 	usable := c.child != nil || !isVideo || feed.IsEntryPoint(c.job.video, packet.Data)
 	if usable || c.enteredAt.IsZero() {
-		c.enteredAt = now
+		c.enteredAt, c.losses = now, 0
+	} else if packet.AfterLoss {
+		c.losses++
 	}
 	if c.child == nil && !now.Before(c.restUntil) && usable {
 		c.start(now, packet)
@@ -89,6 +92,9 @@ func (c *Converter) Write(packet feed.Packet) {
 
 // Stranded returns how long the video has had no picture at which a child could begin.
 func (c *Converter) Stranded() time.Duration { return time.Since(c.enteredAt) }
+
+// LostAgain reports whether more has been lost in that time than what stranded it, so that a keyframe may have been sent.
+func (c *Converter) LostAgain() bool { return c.losses > 1 }
 
 func (c *Converter) start(now time.Time, first feed.Packet) {
 	c.format.beginAt(c.job.video, first)

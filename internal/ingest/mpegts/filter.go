@@ -2,7 +2,6 @@ package mpegts
 
 import (
 	"bufio"
-	"bytes"
 	"io"
 
 	"github.com/asticode/go-astits"
@@ -51,7 +50,8 @@ type pid struct {
 	starts [2]*astits.Packet
 	lost   bool // something has been lost since the reader last looked
 
-	stuffing stuffing
+	continuity continuity
+	stuffing   stuffing
 }
 
 func newFilter(in io.Reader) *filter {
@@ -79,7 +79,12 @@ func (f *filter) Read(p []byte) (int, error) {
 			break
 		}
 		if packet[0] == syncByte {
-			return f.in.Read(p[:packetBytes])
+			copy(p, packet)
+			_, _ = f.in.Discard(packetBytes)
+			if known := f.pids[pidOf(p)]; known == nil || known.continuity.admit(p[:packetBytes]) {
+				return packetBytes, nil
+			}
+			continue
 		}
 		_, _ = f.in.Discard(1)
 		f.loseAll()
@@ -110,7 +115,7 @@ func (f *filter) skips(packet *astits.Packet) bool {
 	if p.starts[0] == nil {
 		p.stuffing.latest = false // what came between is not known
 	}
-	if p.stuffing.follow(packet, p.packets) {
+	if p.stuffing.follow(packet) {
 		p.lose()
 	}
 	if p.counter = header.ContinuityCounter; header.PayloadUnitStartIndicator {
@@ -122,7 +127,7 @@ func (f *filter) skips(packet *astits.Packet) bool {
 	f.openPackets, p.packets = f.openPackets+1, p.packets+1
 	if p.packets > p.limit || f.openPackets > maxOpenPackets {
 		f.err = feed.ErrFrameTooLarge
-	} else if f.trustsStuffing && p.limit == maxPicturePackets && p.stuffing.showsEnd(p.packets) && (p.packets == 1 || statesNoLength(p.starts[0])) { // a packet has no payload yet
+	} else if f.trustsStuffing && p.limit == maxPicturePackets && p.stuffing.showsEnd() && (p.packets == 1 || statesNoLength(p.starts[0])) { // a packet has no payload yet
 		f.closing, p.stuffing.ended = closingPacket(header), true
 	}
 	return false
@@ -139,15 +144,6 @@ func (f *filter) loseAll() {
 	for _, p := range f.pids {
 		p.lose()
 	}
-}
-
-// continues reports whether the PES packet that has just begun may belong to the same picture as the one before:
-// it has no PTS or the same, or too little of its header has come to tell.
-func (p *pid) continues() bool {
-	const flags, hasPTS, ptsTail, ptsEnd = 7, 0x80, 10, 14 // the PTS's first byte also says whether a DTS follows
-	next, last := p.starts[0], p.starts[1]
-	return last == nil || min(len(next.Payload), len(last.Payload)) < ptsEnd || next.Payload[flags]&hasPTS == 0 ||
-		bytes.Equal(next.Payload[ptsTail:ptsEnd], last.Payload[ptsTail:ptsEnd])
 }
 
 func (p *pid) lose() { p.starts, p.lost = [2]*astits.Packet{}, true }

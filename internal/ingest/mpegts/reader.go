@@ -15,14 +15,13 @@ import (
 // timestampBits is the width of a PTS or DTS, which wraps every 26.5 hours.
 const timestampBits = 33
 
-// Reader implements feed.Source on the first program of a transport stream.
+// Reader implements feed.Source on the first program of a transport stream. Each PES packet of video is one packet of the feed.
 type Reader struct {
 	filter  *filter
 	demuxer *astits.Demuxer
 	program uint16
 	list    []feed.Track
-	joiners map[int]*joiner // for the video tracks
-	layouts map[int][]byte  // for the AAC tracks that have spelled one out
+	layouts map[int][]byte // for the AAC tracks that have spelled one out
 	ready   []feed.Packet
 
 	clockStarted bool
@@ -60,9 +59,7 @@ func (r *Reader) Read() (feed.Packet, error) {
 		case data.PMT != nil && data.PMT.ProgramNumber == r.program:
 			r.readPMT(data.PMT)
 		case data.PES != nil:
-			if err := r.readPES(data.PID, data.PES); err != nil {
-				return feed.Packet{}, err
-			}
+			r.readPES(data.PID, data.PES)
 		}
 		if len(r.list) > feed.MaxTracks {
 			return feed.Packet{}, feed.ErrTooManyTracks
@@ -94,11 +91,11 @@ func (r *Reader) readPMT(table *astits.PMTData) {
 	if slices.Equal(list, r.list) {
 		return
 	}
-	r.list, r.joiners = list, map[int]*joiner{}
+	r.list = list
 	for _, track := range list {
 		limit := maxSmallUnitPackets
 		if track.Video {
-			limit, r.joiners[track.ID] = maxPicturePackets, new(joiner)
+			limit = maxPicturePackets
 		}
 		r.filter.want(uint16(track.ID), limit)
 	}
@@ -108,13 +105,13 @@ func hasID(pid uint16) func(feed.Track) bool {
 	return func(track feed.Track) bool { return track.ID == int(pid) }
 }
 
-func (r *Reader) readPES(number uint16, pes *astits.PESData) error {
+func (r *Reader) readPES(number uint16, pes *astits.PESData) {
 	i, header := slices.IndexFunc(r.list, hasID(number)), pes.Header.OptionalHeader
 	if i < 0 || header == nil || len(pes.Data) == 0 {
-		return nil
+		return
 	}
 	track, pid, timed := r.list[i], r.filter.pids[number], header.PTS != nil
-	packet := feed.Packet{Track: track.ID, Data: pes.Data, AfterLoss: pid.lost}
+	packet := feed.Packet{Track: track.ID, Data: pes.Data, AfterLoss: pid.lost, Untimed: !timed}
 	pid.lost = false
 	if timed {
 		packet.PTS = r.unwrap(header.PTS.Base)
@@ -122,11 +119,9 @@ func (r *Reader) readPES(number uint16, pes *astits.PESData) error {
 			packet.DTS = r.unwrap(header.DTS.Base)
 		}
 	}
-	var err error
 	switch {
 	case track.Video:
-		length := int(pes.Header.PacketLength) // without one, it has ended at stuffing or because the next has begun
-		r.ready, err = r.joiners[track.ID].add(r.ready, piece{packet, timed, length, length == 0 && !pid.stuffing.ended && pid.continues()})
+		r.ready = append(r.ready, packet)
 	case !timed:
 	case track.Codec == feed.Opus:
 		r.splitOpus(packet)
@@ -136,7 +131,6 @@ func (r *Reader) readPES(number uint16, pes *astits.PESData) error {
 	default:
 		r.ready = append(r.ready, packet)
 	}
-	return err
 }
 
 // splitOpus yields each Opus packet of a PES packet, as far as they are well formed.

@@ -109,37 +109,34 @@ func TestEveryPictureIsWholeAndEveryGapIsMarked(t *testing.T) {
 	}
 }
 
-func TestPicturesThatAMuxerCutsAreJoined(t *testing.T) {
-	for name, c := range map[string]struct {
-		piece    func(size int) int
-		restamps bool
-		streamID uint8
-	}{
-		"at each slice":                 {func(size int) int { return size/3 + 1 }, false, bounded},
-		"at each slice, with its PTS":   {func(size int) int { return size/3 + 1 }, true, bounded},
-		"at a size that is seldom met":  {func(int) int { return 12_000 }, false, bounded},
-		"now and then, with no lengths": {func(int) int { return 12_000 }, false, unbounded},
-		"now and then, with only a PTS": {func(int) int { return 12_000 }, true, unbounded},
-	} {
-		s, sent := newStream(t), pictures(rand.New(rand.NewPCG(1, 0)), 300)
+// H.222.0 allows a packet to be sent twice, and the counter to begin again where a flag says so.
+func TestDuplicatesAndFlaggedDiscontinuitiesAreNoLosses(t *testing.T) {
+	for seed := range testkit.Seeds[uint64](48) {
+		random, s := rand.New(rand.NewPCG(seed, 0)), newStream(t)
+		sent, streamID := pictures(random, 200), []uint8{unbounded, bounded}[seed%2]
 		for i, picture := range sent {
-			pts := int64(i * frameTicks)
-			for rest := picture; len(rest) > 0; {
-				size := c.piece(len(picture))
-				if pts < 0 {
-					size += 5 // the room of a PTS
-				}
-				size = min(size, len(rest))
-				s.add(c.streamID, pts, rest[:size])
-				if rest = rest[size:]; !c.restamps {
-					pts = -1
-				}
-			}
+			s.add(streamID, int64(i*frameTicks), picture)
 		}
-		for _, r := range []*Reader{NewReader(bytes.NewReader(s.Bytes())), trusting(s)} {
+		var edited []byte
+		var shift byte
+		for packet := range slices.Chunk(s.Bytes(), packetBytes) {
+			if pidOf(packet) == videoPID {
+				if packet[1]&unitStartFlag != 0 && random.IntN(5) == 0 {
+					shift += byte(random.IntN(counterModulus))
+					if packet[3]&fieldFlag != 0 && packet[4] > 0 {
+						packet[5] |= discontinuityFlag
+					} else {
+						edited = append(edited, []byte{syncByte, videoPID >> 8, 0, fieldFlag, payloadBytes - 1, discontinuityFlag, packetBytes - 1: 0}...)
+					}
+				}
+				packet[3] = packet[3]&^counterMask | (packet[3]+shift)&counterMask
+			}
+			edited = append(edited, bytes.Repeat(packet, 1+random.IntN(10)/9)...)
+		}
+		for _, r := range []*Reader{NewReader(bytes.NewReader(edited)), trusting(bytes.NewReader(edited))} {
 			got, _ := readAll(r)
-			if !slices.EqualFunc(got, sent[:min(max(len(got), len(sent)-2), len(sent))], func(p feed.Packet, picture []byte) bool { return bytes.Equal(p.Data, picture) && !p.AfterLoss }) {
-				t.Errorf("cut %s, %d pictures came out as %d others", name, len(sent), len(got))
+			if !slices.EqualFunc(got, sent[:max(len(got), len(sent)-1)], func(p feed.Packet, picture []byte) bool { return bytes.Equal(p.Data, picture) && !p.AfterLoss }) {
+				t.Fatalf("seed %d: %d pictures came out as %d, or with losses", seed, len(sent), len(got))
 			}
 		}
 	}
@@ -227,19 +224,16 @@ func TestTracksHaveTheirCodecsAndLanguages(t *testing.T) {
 	s.add(bounded, 0, []byte{1})
 	r := NewReader(s)
 	_, _ = r.Read()
-	if want := []feed.Track{{ID: videoPID, Video: true, Codec: feed.H264, EndsInferred: true}, {ID: 0x202, Codec: feed.AAC, Language: "spa"}, {ID: 0x201, Codec: feed.AC3}}; !slices.Equal(r.Tracks(), want) {
+	if want := []feed.Track{{ID: videoPID, Video: true, Codec: feed.H264}, {ID: 0x202, Codec: feed.AAC, Language: "spa"}, {ID: 0x201, Codec: feed.AC3}}; !slices.Equal(r.Tracks(), want) {
 		t.Errorf("the tracks are %+v", r.Tracks())
 	}
 }
 
 func TestWhatIsTooLargeOrNoTransportStreamIsRefused(t *testing.T) {
-	endless, pieces := newStream(t), newStream(t)
+	endless := newStream(t)
 	endless.add(unbounded, 0, make([]byte, feed.MaxFrameBytes+1000))
-	for range feed.MaxFrameBytes/60_000 + 1 {
-		pieces.add(bounded, 0, make([]byte, 60_000))
-	}
 	for in, want := range map[io.Reader]error{
-		endless: feed.ErrFrameTooLarge, pieces: feed.ErrFrameTooLarge,
+		endless: feed.ErrFrameTooLarge,
 		bytes.NewReader(slices.Concat(pictures(rand.New(rand.NewPCG(1, 0)), 100)...)): errNotTransportStream,
 	} {
 		if got, err := readAll(NewReader(in)); !errors.Is(err, want) || got != nil {

@@ -12,21 +12,17 @@ const trialUnits = 25
 // stuffing infers where one PID's PES packets end. One that states no length would otherwise wait for the next to begin, a frame later.
 // A muxer must fill up a PES packet's last transport packet, and few stuff any other.
 type stuffing struct {
-	latest  bool // the latest packet was stuffed
-	ended   bool // and the PES packet was passed on there
-	within  bool // a PES packet has gone on after a stuffed packet
-	ends    int  // PES packets that have ended at one
-	largest int  // the most packets that a finished PES packet has had
+	latest bool // the latest packet was stuffed
+	ended  bool // and the PES packet was passed on there
+	within bool // a PES packet has gone on after a stuffed packet
+	ends   int  // PES packets that have ended at one
 }
 
-// follow takes the PID's next packet and how many the PES packet had before it. It reports whether that was passed on too soon.
-func (s *stuffing) follow(packet *astits.Packet, before int) (cutShort bool) {
+// follow takes the PID's next packet. It reports whether the PES packet was passed on too soon.
+func (s *stuffing) follow(packet *astits.Packet) (cutShort bool) {
 	switch starts := packet.Header.PayloadUnitStartIndicator; {
 	case starts && s.latest:
 		s.ends++
-		fallthrough
-	case starts:
-		s.largest = max(s.largest, before)
 	case s.latest:
 		s.within, cutShort = true, s.ended
 	}
@@ -34,11 +30,8 @@ func (s *stuffing) follow(packet *astits.Packet, before int) (cutShort bool) {
 	return cutShort
 }
 
-// showsEnd reports whether the PES packet is taken to end after so many packets. One of about the largest size may be
-// the first piece of a picture, from a muxer that cuts at that size.
-func (s *stuffing) showsEnd(packets int) bool {
-	return s.latest && !s.within && s.ends >= trialUnits && packets+1 < s.largest
-}
+// showsEnd reports whether the PES packet is taken to end with the latest packet.
+func (s *stuffing) showsEnd() bool { return s.latest && !s.within && s.ends >= trialUnits }
 
 // isStuffed reports whether an adaptation field is longer than its contents need. One of flags alone does not count, even if none is set:
 // GStreamer writes that when 183 bytes are left, and puts the last of them in another packet.
@@ -54,7 +47,6 @@ func statesNoLength(first *astits.Packet) bool {
 
 // closingPacket returns a packet that makes the library hand over a PID's unit. Its counter is out of step, so the library then drops it.
 func closingPacket(last astits.PacketHeader) []byte {
-	const unitStart, fieldAndPayload, discontinuity = 0x40, 0x30, 0x80
 	counter := (last.ContinuityCounter + counterModulus/2) % counterModulus
-	return []byte{syncByte, unitStart | byte(last.PID>>8), byte(last.PID), fieldAndPayload | counter, 1, discontinuity, packetBytes - 1: 0}
+	return []byte{syncByte, unitStartFlag | byte(last.PID>>8), byte(last.PID), fieldFlag | payloadFlag | counter, 1, discontinuityFlag, packetBytes - 1: 0}
 }

@@ -30,7 +30,7 @@ func describe(stream *astits.PMTElementaryStream) feed.Track {
 		opusChannelTag = 0x80
 	)
 	if codec, ok := videoCodecs[stream.StreamType]; ok {
-		return feed.Track{ID: int(stream.ElementaryPID), Video: true, Codec: codec, EndsInferred: true}
+		return feed.Track{ID: int(stream.ElementaryPID), Video: true, Codec: codec}
 	}
 	track, surround := feed.Track{ID: int(stream.ElementaryPID), Codec: audioCodecs[stream.StreamType]}, false
 	for _, d := range stream.ElementaryStreamDescriptors {

@@ -44,6 +44,7 @@ func Answer(ctx context.Context, conn net.Conn) (answered feed.Call, _ error) {
 		io.Reader
 		io.Writer
 	}{c.guard, conn}}
+	c.guard.acknowledge = func(bytes uint32) error { return c.server.Write(&message.Acknowledge{Value: bytes}) }
 	err := c.server.Initialize()
 	if err == nil {
 		err = c.server.AcceptConn()
@@ -82,10 +83,8 @@ func (c *call) read() (message.Message, error) {
 			return msg, nil
 		case c.guard.err != nil:
 			return nil, c.guard.err
-		case errors.As(err, new(*net.OpError)): // in writing an acknowledgement
-			return nil, err
 		case !c.guard.latest.dispensable():
-			if header, _ := c.guard.latest.audioStart(); len(header) == multitrackAudioBytes && header[1]>>4 == 0 && c.guard.latest.left == 0 {
+			if header, _ := c.guard.latest.splitAudio(); len(header) == multitrackAudioBytes && header[1]>>4 == 0 {
 				return &unreadableAudio{fourCC: message.FourCC(binary.BigEndian.Uint32(header[2:])), number: header[6]}, nil
 			}
 			return nil, malformed("an RTMP message cannot be read (%v): send H.264 with AAC or Opus", err)

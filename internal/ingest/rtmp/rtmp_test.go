@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"reflect"
 	"runtime"
 	"slices"
 	"strings"
@@ -160,6 +161,8 @@ func TestBadInputGetsAnErrorThatNamesItAndCostsLittleMemory(t *testing.T) {
 		"a frame is over 4 MB":      slices.Concat(opening, chunkSize(10<<20), header(3, message.TypeVideo, 0, 10<<20)),
 		"lower the encoder's":       slices.Concat(opening, manyOpen),
 		"neither audio nor video":   slices.Concat(opening, send(message.TypeDataAMF0, 0, bytes.Repeat([]byte{3, 0, 1, 'a'}, 1<<18))),
+		"ends inside one of its":    slices.Concat(opening, send(typeAggregate, 0, tag(message.TypeVideo, 0, keyframe)[:15])),
+		"more than audio, video":    slices.Concat(opening, send(typeAggregate, 0, tag(typeAggregate, 0, nil))),
 		"too small":                 slices.Concat(opening, chunkSize(0), header(3, message.TypeVideo, 0, 100)),
 		"does not follow":           slices.Concat(opening, []byte{0xc9}),
 		"over 16 audio and video":   slices.Concat(opening, manyTracks),
@@ -176,6 +179,7 @@ func TestBadInputGetsAnErrorThatNamesItAndCostsLittleMemory(t *testing.T) {
 
 func FuzzCall(f *testing.F) {
 	f.Add(true, ordinary)
+	f.Add(true, send(typeAggregate, 0, tag(message.TypeVideo, 0, []byte("\xa7\xff\x00\x00\x00\x03avc1"))))
 	f.Add(false, slices.Concat(opening[len(hello):], chunkSize(4096), send(message.TypeAbortMessage, 0, []byte{0, 0, 0, 3})))
 	for _, body := range []string{"\x96\x00avc1\x01" + string(avcHeader[5:]), "\x96\x03hvc1\x01\x00\x00\x00\x02\x26\x01", "\x90av01\x81\x00\x0c\x00\x0a\x01\x00",
 		"\x90vp09\x01\x00\x00\x00\x00\x1e\x80\x02\x02\x02\x00\x00", "\x90hvc1\x01" + strings.Repeat("\xff", 21) + "\x01\xa0\x00\x01\x00\x02\x40\x01"} {
@@ -213,6 +217,49 @@ func TestAACFramesCarryALayoutThatHasNoNumber(t *testing.T) {
 	_, packets, err := play(slices.Concat(opening, send(message.TypeAudio, 0, []byte(config)), send(message.TypeAudio, 0, aacFrame), ordinary))
 	if len(packets) == 0 || string(packets[0].Data[7:]) != element+"\x21" {
 		t.Errorf("the packets are %v, and then came %v", packets, err)
+	}
+}
+
+// tag returns one part of an aggregate message.
+func tag(kind message.Type, ms uint32, body []byte) []byte {
+	b := binary.BigEndian.AppendUint32(nil, uint32(kind)<<24|uint32(len(body)))
+	b = append(binary.BigEndian.AppendUint32(b, ms<<8|ms>>24), 0, 0, 0)
+	return binary.BigEndian.AppendUint32(append(b, body...), uint32(len(b)+len(body)))
+}
+
+func TestOtherFormsOfTheSameMessagesGiveTheSamePackets(t *testing.T) {
+	audio := slices.Concat(aacFrame, bytes.Repeat([]byte{7}, 300))
+	headers := slices.Concat(opening, send(message.TypeVideo, 0, avcHeader), send(message.TypeAudio, 0, aacHeader))
+	first, second, third := send(message.TypeVideo, late, keyframe), send(message.TypeAudio, late+10, audio), send(message.TypeVideo, late+33, delta)
+	_, want, _ := play(slices.Concat(headers, first, second, third))
+	for name, input := range map[string][]byte{
+		"an aggregate": send(typeAggregate, late, slices.Concat(tag(message.TypeVideo, 500, keyframe), tag(message.TypeAudio, 510, audio), tag(message.TypeVideo, 533, delta))),
+		"modifiers":    slices.Concat(first, second, send(message.TypeVideo, late+33, slices.Concat([]byte("\xa7\x02\x00\x01\x00\x07\x00\x09\x03avc1"), delta[5:]))),
+		"later chunks without their extended timestamp": slices.Concat(first, header(2, message.TypeAudio, late+10, len(audio)),
+			bytes.Join(slices.Collect(slices.Chunk(audio, defaultChunkBytes)), []byte{0xc2}), third),
+		"a command frame and an empty one": slices.Concat(first, send(message.TypeVideo, late, []byte{0x57, 0}), second, send(message.TypeVideo, late, []byte("\xa1avc1\x00\x00\x00")), third),
+	} {
+		_, got, err := play(slices.Concat(headers, input))
+		if got = slices.DeleteFunc(got, func(p feed.Packet) bool { return len(p.Data) == 0 }); len(want) != 3 || !reflect.DeepEqual(got, want) {
+			t.Errorf("with %s, %d packets came, and then %v", name, len(got), err)
+		}
+	}
+}
+
+// listener is a script that keeps what it is told.
+type listener struct {
+	script
+	heard *bytes.Buffer
+}
+
+func (l listener) Write(p []byte) (int, error) { return l.heard.Write(p) }
+
+func TestAcknowledgementsCountTheBytesOnTheWire(t *testing.T) {
+	input := slices.Concat(opening, send(message.TypeSetWindowAckSize, 0, binary.BigEndian.AppendUint32(nil, 9000)), send(message.TypeDataAMF3, 0, make([]byte, 9000)))
+	conn := listener{script{in: bytes.NewReader(input)}, new(bytes.Buffer)}
+	_, _ = testkit.Must(testkit.Must(Answer(t.Context(), conn)).Accept()).Read()
+	if heard := conn.heard.Bytes(); !bytes.HasSuffix(heard, binary.BigEndian.AppendUint32(nil, uint32(len(input)))) {
+		t.Errorf("after %d bytes the encoder was told % x", len(input), heard[len(heard)-12:])
 	}
 }
 

@@ -150,7 +150,7 @@ func (s *source) listAs(t *track, codec feed.Codec) {
 
 // configureAAC takes the sequence header that has just been read. The library drops its channel layout.
 func (s *source) configureAAC(t *track, config *mpeg4audio.AudioSpecificConfig) {
-	_, raw := s.guard.latest.audioStart()
+	_, raw := s.guard.latest.splitAudio()
 	t.aac, t.header = config, programConfig(raw)
 }
 

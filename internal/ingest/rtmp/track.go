@@ -86,7 +86,7 @@ func (t *track) unwrap(payload []byte) (packet feed.Packet, err error) {
 	case feed.AAC:
 		packet.Data, err = t.adts(slices.Concat(t.header, payload))
 	}
-	if t.Video && feed.IsEntryPoint(t.Codec, packet.Data) {
+	if t.Video && feed.IsEntryPoint(t.Codec, packet.Data) && !feed.ContinuesPicture(t.Codec, packet.Data) {
 		packet.Data = slices.Concat(t.header, packet.Data)
 	}
 	return packet, err

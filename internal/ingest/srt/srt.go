@@ -38,7 +38,7 @@ var rejections = map[signal.Reason]gosrt.RejectionReason{
 // Listener is an SRT port.
 type Listener struct {
 	gosrt.Listener
-	// PicturesProved says that an origin will prove each picture whole, so that their ends may be inferred sooner. Set it before Next.
+	// PicturesProved says that each picture will be proved whole, so that their ends may be inferred sooner. Set it before Next.
 	PicturesProved bool
 	// Refused, if set before Next, hears of each caller that the library turns away by itself.
 	Refused func(error)

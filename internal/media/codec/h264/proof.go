@@ -49,6 +49,9 @@ func (r *Recutter) NewProof() *Proof {
 	return p
 }
 
+// Next begins another proof with the parameter sets that this one has taken, for a caller that recuts nothing.
+func (p *Proof) Next() *Proof { return &Proof{sets: p.sets} }
+
 func (p *Proof) absorb(units [][]byte) {
 	for _, unit := range units {
 		if isParameterSet(unit) {

@@ -1,0 +1,79 @@
+package ingest
+
+import (
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+)
+
+var errLayersChanged = errors.New("the stream's layers have changed")
+
+// destination is what all the sessions of one stream share.
+type destination struct {
+	address
+	doors doors
+	epoch time.Time // when the feed's clock read zero
+	twins string    // names the encoder's connection. The origins skip no trail between its sessions
+	log   *slog.Logger
+	fail  func(error)   // hears that the fleet has refused the stream for good, and that no session is left
+	open  *atomic.Int64 // counts its sessions that are open
+}
+
+// outlet is where one stream's media goes. A session's layers are fixed, so the outlet replaces its output when their number changes.
+// It does that at a keyframe, with which the new sessions go on air. Any goroutine may use it.
+type outlet struct {
+	destination
+
+	mu      sync.Mutex
+	layers  int
+	current *output // nil until setLayers
+	closed  bool
+}
+
+func (o *outlet) setLayers(layers int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.layers = layers; o.current == nil || layers == 0 {
+		o.fit()
+	}
+}
+
+// fit is called with mu held.
+func (o *outlet) fit() {
+	if replaced := o.current; !o.closed && (replaced == nil || replaced.layers != o.layers) {
+		o.current = &output{destination: o.destination, layers: o.layers}
+		o.current.start(replaced)
+	}
+}
+
+func (o *outlet) writeVideo(layer int, pts time.Duration, frame *media.Frame) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if frame.Key && layer == 0 {
+		o.fit()
+	}
+	if layer < o.current.layers {
+		o.current.writeVideo(layer, pts, frame)
+	}
+}
+
+func (o *outlet) writeAudio(pts time.Duration, packet []byte) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.current.writeAudio(pts, packet)
+}
+
+// close ends the sessions. The cause is io.EOF if the encoder has ended its feed on purpose.
+func (o *outlet) close(cause error) {
+	o.mu.Lock()
+	last := o.current
+	o.closed = true
+	o.mu.Unlock()
+	if last != nil {
+		last.close(cause)
+	}
+}
