@@ -143,7 +143,7 @@ groups:
         for: 30s
         labels: {severity: warn}
         annotations:
-          summary: "{{ $labels.instance }} has not learnt who is revoked, or cannot keep that on disk. See spillway status."
+          summary: "{{ $labels.instance }} cannot learn who is revoked, or cannot keep that on disk. It refuses new holders of tokens, or will within a day. See spillway status."
       - alert: SpillwayCertificateBad
         expr: spillway_certificate_bad == 1
         labels: {severity: warn}

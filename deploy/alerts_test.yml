@@ -308,4 +308,4 @@ tests:
         eval_time: 130s
         exp_alerts:
           - exp_labels: {severity: warn, instance: failing}
-            exp_annotations: {summary: "failing has not learnt who is revoked, or cannot keep that on disk. See spillway status."}
+            exp_annotations: {summary: "failing cannot learn who is revoked, or cannot keep that on disk. It refuses new holders of tokens, or will within a day. See spillway status."}

@@ -144,7 +144,7 @@ func TestTheSessionLogSaysHowEachSessionEnded(t *testing.T) {
 		c, folder := newCluster(t), t.TempDir()
 		log := filepath.Join(folder, "sessions")
 		n := c.add("all", "origin,edge", func(c *Config) { c.SessionLog, c.StateDir = log, folder })
-		c.eventually("the node knows that its fleet is new", func() bool { return n.revocations.Doubt() == nil })
+		c.eventually("the node knows that its fleet is new", func() bool { return n.verifier().Doubt() == nil })
 		c.publishLayers(n, "cup")
 		viewers := map[string]*client.Viewer{}
 		for _, holder := range []string{"ann", "bob", "eve", "joe"} {

@@ -48,6 +48,7 @@ func TestOfLoneSendersOnlyABrowserIsAskedWhileTheOnlyVoterIsSilent(t *testing.T)
 			virtual.Test(t, func(t *testing.T) {
 				c, config := newCluster(t), localConfig("origin", "origin,edge")
 				config.Voters = []string{"192.0.2.1:7946"} // no simulated machine has that address
+				c.revocations.CaughtUp = true
 				origin := c.start(config)
 				time.Sleep(permit.ClaimLapse)
 				if c.isAskedAt(origin, "game?", client.PublishOptions{HTTPClient: &http.Client{Transport: sender}}) != sender.asked {

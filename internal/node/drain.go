@@ -38,6 +38,9 @@ func (n *Node) Drain() <-chan struct{} {
 			ctx, cancel := context.WithTimeout(context.Background(), drainWithin)
 			defer cancel()
 			n.permits.PrepareToLeave(mono.Now())
+			var leaving sync.WaitGroup
+			defer leaving.Wait()
+			leaving.Go(func() { n.revocations.Leave(ctx) })
 			err := n.drainRoles(ctx)
 			n.handOverCounts()
 			n.awaitVoters(ctx)

@@ -19,6 +19,7 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
@@ -44,11 +45,12 @@ func TestMain(m *testing.M) { virtual.Main(m) }
 // Make one inside virtual.Test. In real time any node may be stalled at any moment, and nearly any answer may be true.
 type cluster struct {
 	*testing.T
-	secret     string
-	secretFile string
-	nodes      []*Node
-	host       host.Host
-	patient    bool // its senders and viewers ask again after a passing refusal
+	secret      string
+	secretFile  string
+	nodes       []*Node
+	host        host.Host
+	revocations revocation.Shortcuts
+	patient     bool // its senders and viewers ask again after a passing refusal
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -80,7 +82,7 @@ func localConfig(name, roles string) Config {
 // start returns a node that may not be ready.
 func (c *cluster) start(config Config) *Node {
 	c.Helper()
-	machine := Machine{Host: c.host, WebhookDir: func(name string) (string, error) { return filepath.Join(filepath.Dir(c.secretFile), name), nil }}
+	machine := Machine{Host: c.host, Revocations: c.revocations, WebhookDir: func(name string) (string, error) { return filepath.Join(filepath.Dir(c.secretFile), name), nil }}
 	if simulated := virtual.Machine(); simulated != nil {
 		config.Gossip = fixPort(config.Gossip)
 		machine.Gossip = testkit.Must(simulated.Gossip(netip.MustParseAddrPort(config.Gossip).Port()))

@@ -42,7 +42,7 @@ func TestASendersStatusSaysWhyItWasClosed(t *testing.T) {
 				t.Errorf("in place of %s, the status is %d %s", reason, r.status, r.body)
 			}
 		}
-		c.eventually("the fleet knows that it is new", func() bool { return origin.revocations.Doubt() == nil && door.revocations.Doubt() == nil })
+		c.eventually("the fleet knows that it is new", func() bool { return origin.verifier().Doubt() == nil && door.verifier().Doubt() == nil })
 		revoked := c.connectSender(door, c.tokenFor("ann", token.Publish))
 		c.expect(c.do(http.MethodPost, door.adminURL()+"/revocations", `{"holders": ["ann"]}`), http.StatusOK, "")
 		wantReason(revoked, signal.Revoked)

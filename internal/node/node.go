@@ -93,6 +93,8 @@ type Machine struct {
 	WebhookDir func(name string) (string, error)
 	// Election is left zero, except by simulations.
 	Election election.Timing
+	// Revocations is too.
+	Revocations revocation.Shortcuts
 	// AlwaysSelective is as in cascade.Config.
 	AlwaysSelective bool
 	// Protocol is left zero, except by simulations of other releases.
@@ -130,7 +132,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 
 func (n *Node) join() (err error) {
 	p := n.plan
-	n.self = fleet.Member{Name: p.Name, Roles: p.roles, Zone: p.Zone, Version: Version(), Link: p.linkAddress(), URL: p.doorURL(), Public: p.Public, KeepsState: p.StateDir != ""}
+	n.self = fleet.Member{Name: p.Name, Roles: p.roles, Zone: p.Zone, Version: Version(), Link: p.linkAddress(), URL: p.doorURL(), Public: p.Public, KeepsState: p.StateDir != "", KeepsDiskSets: true}
 	if p.has(fleet.Packager) {
 		n.self.HLS, n.self.Records = cmp.Or(p.HLSURL, n.self.URL), p.Record != ""
 	}

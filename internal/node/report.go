@@ -22,7 +22,7 @@ func (n *Node) state() status.State {
 		return status.Draining
 	case !n.fed(), n.origin != nil && !n.collector.CaughtUp():
 		return status.Unfed
-	case n.servesOnlyByItsDoor() && n.revocations.Doubt() != nil:
+	case n.servesOnlyByItsDoor() && n.verifier().Doubt() != nil:
 		return status.Unfed
 	default:
 		return status.Ready

@@ -14,20 +14,22 @@ func (n *Node) openRevocations() error {
 	if err != nil {
 		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the voters' revocations", err)
 	}
-	roll, err := revocation.OpenRoll(n.plan.statePath("members.json"))
+	roll, err := revocation.OpenRoll(n.plan.statePath("members.log"), n.plan.statePath("members.json"))
 	if err != nil {
 		n.log.Warn("the list of members is begun again, so revoke may not name a node that is cut off", "error", err)
 	}
 	n.revocations = revocation.New(revocation.Config{
-		Peers: n.peers(), Store: store, Roll: roll, Voters: n.fleet.Voters, Joined: n.fleet.Joined, Changed: n.endRevokedSessions,
-		File: n.plan.revocations, Rumour: n.fleet.Revocations(), NewFleet: n.machine.NewFleet,
+		Peers: n.peers(), Store: store, Roll: roll, Voters: n.fleet.Voters, VotersID: n.fleet.VotersID, Joined: n.fleet.Joined, Called: n.fleet.Called,
+		Changed: n.endRevokedSessions, File: n.plan.revocations, Rumour: n.fleet.Revocations(), NewFleet: n.machine.NewFleet, Shortcuts: n.machine.Revocations,
 	})
+	n.closeState(n.revocations.Close)
 	return nil
 }
 
 func (n *Node) followRevocations() error {
-	n.runUntilClosed(n.revocations.Run)
-	n.runUntilClosed(n.revocations.KeepRoll)
+	n.runUntilClosed(n.revocations.Follow)
+	n.runUntilClosed(n.revocations.KeepSaved)
+	n.runUntilClosed(n.revocations.TendDiskSets)
 	return nil
 }
 
@@ -56,8 +58,8 @@ func (n *Node) describeRevocations() status.Revocations {
 }
 
 func (n *Node) revocationWarnings() (warnings []string) {
-	if n.revocations.Doubt() != nil {
-		warnings = append(warnings, "it accepts no token, because it has not learnt who is revoked: start the voters that are missing, with an empty state directory if theirs is lost")
+	if warning := n.revocations.LeaseWarning(); warning != "" {
+		warnings = append(warnings, warning)
 	}
 	if n.revocations.InUse() && n.plan.StateDir == "" && n.fleet.Voters().Self() >= 0 {
 		warnings = append(warnings, "it is a voter, but keeps no revocations on disk: give it --state-dir")

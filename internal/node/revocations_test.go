@@ -24,7 +24,7 @@ func TestRevokingThroughTheAdminAPI(t *testing.T) {
 	virtual.Test(t, func(t *testing.T) {
 		c, folder := newCluster(t), t.TempDir()
 		voter, edge := c.add("voter", "origin", func(c *Config) { c.StateDir = folder }), c.add("edge", "edge")
-		c.eventually("the fleet knows that it is new", func() bool { return voter.revocations.Doubt() == nil && edge.revocations.Doubt() == nil })
+		c.eventually("the fleet knows that it is new", func() bool { return voter.verifier().Doubt() == nil && edge.verifier().Doubt() == nil })
 		c.publishLayers(voter, "cup")
 		shared, operator := c.token(token.Watch, "cup"), status.Client{URL: edge.adminURL()}
 		c.watchWith(edge, "/whep/cup/game", shared)
@@ -54,7 +54,7 @@ func TestRevokingThroughTheAdminAPI(t *testing.T) {
 		}
 		c.expect(post(`{"holders": ["EVE"], "undo": true}`), 200, "")
 		late := c.add("late", "edge")
-		c.eventually("it has caught up", func() bool { return late.revocations.Doubt() == nil })
+		c.eventually("it has caught up", func() bool { return late.verifier().Doubt() == nil })
 		if got := late.describeRevocations(); got != voter.describeRevocations() || got.Entries != len(testkit.Must(operator.Revocations(c.Context())).Revoked) || got.Entries != 1001 {
 			t.Errorf("a new node has %+v", got)
 		}
@@ -102,13 +102,13 @@ func TestAnEdgeThatHasNotCaughtUpServesNobodyOnItsList(t *testing.T) {
 		c, folder := newCluster(t), t.TempDir()
 		voter := c.add("voter", "origin", func(c *Config) { c.StateDir = folder })
 		edge := c.add("edge", "edge", func(c *Config) { c.Voters = []string{"127.0.0.1:1"} })
-		c.eventually("the voter has caught up", func() bool { return voter.revocations.Doubt() == nil })
+		c.eventually("the voter has caught up", func() bool { return voter.verifier().Doubt() == nil })
 		c.publishLayers(voter, "cup")
 		c.watchWith(voter, "/whep/cup/game", c.tokenFor("eve", token.Watch))
 		stays := c.watchWith(voter, "/whep/cup/game", c.tokenFor("ann", token.Watch))
 		confirmed := testkit.Must(status.Client{URL: voter.adminURL()}.Revoke(c.Context(), status.RevocationRequest{Holders: []string{"eve"}}))
-		if c.play(stays, time.Second); edge.revocations.Doubt() == nil || len(confirmed.Unreached) > 0 || edge.edge.Stats().Viewers != 1 {
-			t.Errorf("the edge has %d viewers and the doubt %v, and the command named %v", edge.edge.Stats().Viewers, edge.revocations.Doubt(), confirmed.Unreached)
+		if c.play(stays, time.Second); edge.verifier().Doubt() == nil || len(confirmed.Unreached) > 0 || edge.edge.Stats().Viewers != 1 {
+			t.Errorf("the edge has %d viewers and the doubt %v, and the command named %v", edge.edge.Stats().Viewers, edge.verifier().Doubt(), confirmed.Unreached)
 		}
 	})
 }
@@ -121,7 +121,7 @@ func TestAnUndoNamesTheNodesWhoseFileStillHasTheHolder(t *testing.T) {
 		c.write(path, "Ann\n")
 		voter := c.add("voter", "origin", func(c *Config) { c.StateDir = folder })
 		c.add("edge", "edge", withFile)
-		c.eventually("the voter has caught up", func() bool { return voter.revocations.Doubt() == nil })
+		c.eventually("the voter has caught up", func() bool { return voter.verifier().Doubt() == nil })
 		for i, want := range []string{"map[]", "map[ann:[edge]]"} {
 			confirmed := testkit.Must(status.Client{URL: voter.adminURL()}.Revoke(c.Context(), status.RevocationRequest{Holders: []string{"ann", "bob"}, Undo: i == 1}))
 			if got := fmt.Sprint(confirmed.InFiles); got != want {

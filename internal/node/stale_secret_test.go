@@ -125,6 +125,7 @@ func TestAFleetThatHasServedBesideASeedWithAWrongSecretTakesItsSenderAgain(t *te
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c, odd := newCluster(t), newCluster(t)
+		c.revocations.CaughtUp = true // or it would take no token without its other voter
 		seeds := []string{fixPort(anyPort), fixPort(anyPort)}
 		start := func(c *cluster, name, role, gossip string) *Node {
 			config := localConfig(name, role)

@@ -42,6 +42,7 @@ func TestANodeWhoseSeedsAreDownServesAlone(t *testing.T) {
 				} else if name == "none" {
 					config.Join = nil
 				}
+				c.revocations.CaughtUp = true // or it would take no token
 				lone := c.start(config)
 				if name == "silent" {
 					c.stays("it waits for its seeds", time.Second, func() bool { return lone.state() == status.Unfed })
@@ -86,7 +87,7 @@ func TestANodeWithoutSeedsCallsNoLiveStreamNotLive(t *testing.T) {
 				case "only itself":
 					config.Join = []string{config.Gossip}
 				case "a stopped one":
-					config.Join = []string{c.closedPort()}
+					config.Join, c.revocations.CaughtUp = []string{c.closedPort()}, true
 				}
 				earlier.Close()
 				restarted := c.start(config)

@@ -26,10 +26,8 @@ func init() {
 	schedules["revocations-turned-on"] = schedule{stateDirectoriesAreAddedToARunningFleet, 4}
 	schedules["revocations-forgotten-node"] = schedule{allWhoKnewACutOffNodeRestart, 4}
 	schedules["revocations-drained-node"] = schedule{aNodeThatWasDrainedAndStoppedIsNotNamed, 1}
-	schedules["revocations-missed-drain"] = schedule{aNodeIsDrainedWhileAVoterIsDown, 0}
-	knownIssues["a-voter-misses-a-drain"] = knownIssue{"revocations-missed-drain", `a drained node was named`, 1, 1}
-	schedules["revocations-lone-start"] = schedule{anEdgeWithoutADiskStartsCutOff, 0}
-	knownIssues["a-node-without-a-disk-starts-cut-off"] = knownIssue{"revocations-lone-start", `the cut-off node accepts a revoked token`, 1, 3}
+	schedules["revocations-missed-drain"] = schedule{aNodeIsDrainedWhileAVoterIsDown, 2}
+	schedules["revocations-lone-start"] = schedule{anEdgeWithoutADiskStartsCutOff, 3}
 	schedules["revocations-long-list"] = schedule{aLongListIsNotSentAgain, 1}
 }
 

@@ -41,6 +41,7 @@ type layout struct {
 	feedback               time.Duration // between a viewer's reports
 	viewerPath             simnet.Path
 	protocol               protocol.Range // that all nodes start with; this release's if zero
+	revocationLease        time.Duration  // a day if zero
 	noMigration            bool
 	https                  bool
 	thinning               float64 // as in simnet.Network
@@ -131,6 +132,7 @@ func (w *world) boot(s *server) {
 	path.Delay = cmp.Or(path.Delay, 500*time.Microsecond)
 	s.machine, s.down, s.counted = w.network.Add(s.addr, path, costs), false, simnet.Usage{}
 	machine := node.Machine{Host: host.Host{Simulated: s.machine}, Gossip: must(s.machine.Gossip(gossipPort))}
+	machine.Revocations.Lease = w.layout.revocationLease
 	machine.Protocol = cmp.Or(s.protocol, w.layout.protocol)
 	if machine.AlwaysSelective = w.selective; w.randomElections {
 		machine.Election = election.RandomTiming(w.random)

@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
-	"path/filepath"
 )
 
 // Log is a file of JSON values, one a line behind its checksum. The first is the version of the others' format.
@@ -16,15 +15,24 @@ import (
 type Log struct {
 	path       string
 	version    int
-	directory  os.FileInfo // from which it was read
+	place      Place
 	size       int
 	appendable bool
 }
 
+// NewLog returns a Log without reading its file, so its first write must be a Replace.
+func NewLog(path string, version int) (*Log, error) {
+	place, err := PlaceOf(path)
+	if err != nil {
+		return nil, err
+	}
+	return &Log{path: path, version: version, place: place}, nil
+}
+
 // OpenLog returns a Log's values, of which there are none without a file. It leaves out a last line that a power cut has torn.
 func OpenLog(path string, version int) (_ *Log, values []json.RawMessage, err error) {
-	l := &Log{path: path, version: version}
-	if l.directory, err = os.Stat(filepath.Dir(path)); err != nil {
+	l, err := NewLog(path, version)
+	if err != nil {
 		return nil, nil, err
 	}
 	text, err := os.ReadFile(path)
@@ -84,25 +92,11 @@ func (l *Log) Replace(value any) error {
 	})
 }
 
-var errOtherDirectory = errors.New("the state directory has been unmounted or replaced; put it back, or restart the node")
-
-// put fails if the value has not gone where the next start will look, as under a bare mount point.
 func (l *Log) put(value any, store func(line []byte) error) error {
 	text, err := json.Marshal(value)
-	if err != nil {
-		return err
-	}
-	if l.appendable = false; !l.inPlace() {
-		return errOtherDirectory
-	}
-	if err = store(lineOf(text)); err == nil && !l.inPlace() {
-		return errOtherDirectory
+	if err == nil {
+		err = l.place.Write(func() error { return store(lineOf(text)) })
 	}
 	l.appendable = err == nil
 	return err
-}
-
-func (l *Log) inPlace() bool {
-	directory, err := os.Stat(filepath.Dir(l.path))
-	return err == nil && os.SameFile(directory, l.directory)
 }

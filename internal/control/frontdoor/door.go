@@ -69,6 +69,7 @@ type Door struct {
 	lastLister               atomic.Pointer[string] // the edge whose list was last taken
 	refusals, senderRefusals tally
 	unheard                  unheard
+	senders                  knownSenders
 }
 
 // New returns a front door.

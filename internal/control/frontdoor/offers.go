@@ -24,8 +24,7 @@ import (
 // publish answers a WHIP offer.
 func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	id := media.StreamID{Broadcast: r.PathValue("broadcast"), Stream: r.PathValue("stream")}
-	scope := token.Scope{Action: token.Publish, Broadcast: id.Broadcast, Stream: id.Stream}
-	holder, err := d.config.Tokens.Check(token.Bearer(r), scope, time.Now())
+	holder, err := d.identifySender(r)
 	if err != nil {
 		return err
 	}
@@ -74,6 +73,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	d.senders.add(knownSender{id, holder.String()})
 	w.Header().Set("Spillway-Origin", origin)
 	w.Header().Set("Spillway-Resume", reply.Grant.Resume)
 	d.created(w, r, origin, reply)

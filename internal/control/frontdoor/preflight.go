@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
-	"spillway.example/spillway/internal/control/token"
 )
 
 // whepExtension is the link relation that announces what a viewer's session has beyond WHEP: several streams, and PATCH with JSON.
@@ -25,8 +24,7 @@ func (d *Door) checkSender(w http.ResponseWriter, r *http.Request) error {
 }
 
 func (d *Door) mayPublish(r *http.Request) error {
-	scope := token.Scope{Action: token.Publish, Broadcast: r.PathValue("broadcast"), Stream: r.PathValue("stream")}
-	_, err := d.config.Tokens.Check(token.Bearer(r), scope, time.Now())
+	_, err := d.identifySender(r)
 	return err
 }
 

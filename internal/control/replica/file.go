@@ -26,9 +26,24 @@ type file struct {
 	closed bool
 }
 
+// New returns an empty Set that is only in memory.
+func New[R any](rules Rules[R]) *Set[R] {
+	return &Set[R]{rules: rules, process: rand.Uint64(), latest: map[string]*change[R]{}, cursors: map[string]Cursor{}}
+}
+
+// OpenOrBegin is Open for records that a node can do without. Beside an error it returns an empty Set, whose first Save replaces the file.
+func OpenOrBegin[R any](path string, rules Rules[R]) (*Set[R], error) {
+	s, err := Open(path, rules)
+	if err != nil {
+		s = New(rules)
+		s.file.log, _ = statefile.NewLog(path, fileVersion) // without a directory, it is only in memory
+	}
+	return s, err
+}
+
 // Open reads a Set from its file, if there is one, and writes nothing. With an empty path, the Set is only in memory.
 func Open[R any](path string, rules Rules[R]) (*Set[R], error) {
-	s := &Set[R]{rules: rules, process: rand.Uint64(), latest: map[string]*change[R]{}, cursors: map[string]Cursor{}}
+	s := New(rules)
 	if path == "" {
 		return s, nil
 	}

@@ -26,9 +26,6 @@ type Page[R any] struct {
 	Next    Cursor
 }
 
-// Met reports whether a Query's reader has read this process before.
-func (s *Set[R]) Met(q Query) bool { return q.From.Process == s.process }
-
 // Answer returns the next changes that a reader may lack, and whether the two Sets are the same.
 // If they differ and there are no such changes, the reader has records that this Set lacks.
 func (s *Set[R]) Answer(q Query) (page Page[R], same bool) {
@@ -38,7 +35,7 @@ func (s *Set[R]) Answer(q Query) (page Page[R], same bool) {
 	if page.Next = (Cursor{s.process, s.changes}); q.Digest == s.digest {
 		return page, true
 	}
-	if !s.Met(q) {
+	if q.From.Process != s.process {
 		q.From.After = 0
 	}
 	bytes := 0

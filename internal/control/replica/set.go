@@ -162,6 +162,13 @@ func (s *Set[R]) Get(key string) (record R, found bool) {
 	return record, false
 }
 
+// Empty reports whether the Set has no record. It is as cheap as Get.
+func (s *Set[R]) Empty() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.latest) == 0
+}
+
 // All returns the records, the oldest change first.
 func (s *Set[R]) All() []R {
 	records, _ := s.Since(0)

@@ -28,35 +28,49 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, note strin
 	if len(who) == 0 || len(who) > MaxBatch || len(note) > MaxNoteBytes {
 		return Confirmed{}, signal.Refuse(signal.BadRequest, "give 1 to %d holders, and a note of at most %d bytes", MaxBatch, MaxNoteBytes)
 	}
-	voters := s.config.Voters()
-	pages, current := s.readVoters(ctx, voters)
-	durable := voters.Majority(func(v fleet.Voter) bool { return pages[v.Address].Durable })
-	if !s.InUse() || len(pages) == len(voters) && !durable {
+	voters := voterQuorum(s.config.Voters())
+	pages, current := s.read(ctx)
+	durable := func(node string) bool { return pages[node].Durable }
+	if !s.InUse() && s.caughtUp() || voters.all(pages, func(page) bool { return true }) && !voters.confirms(durable) {
 		return Confirmed{}, signal.Refuse(signal.BadRequest, "nothing was changed, because the voters have nowhere to keep revocations: start every node with --state-dir, or use --revoked-file")
 	}
-	if !current || !durable {
-		return Confirmed{}, signal.Refuse(signal.Unavailable, "nothing was changed, because too few voters keep revocations and have caught up (%d of %d answer at all)", len(pages), len(voters))
+	if !current || !s.confirmedBy(durable) {
+		answers := voters.count(func(node string) bool { return pages[node].Obeys })
+		return Confirmed{}, signal.Refuse(signal.Unavailable, "nothing was changed, because too few voters keep revocations and have caught up (%d of %d answer at all)%s", answers, len(voters), s.describeSilentExtras(pages))
 	}
 	entries, err := s.prepare(who, note, restore)
 	if err != nil {
 		return Confirmed{}, err
 	}
+	s.distrustOtherDiskSets()
 	sent := s.spread(context.WithoutCancel(ctx), entries)
-	if !voters.Majority(func(v fleet.Voter) bool {
-		_, namedOthers := sent.obeyed[v.Name]
-		return sent.onDisk[v.Name] && (namedOthers || !pages[v.Address].Obeys)
+	if !s.confirmedBy(func(node string) bool {
+		_, namedOthers := sent.obeyed[node]
+		return sent.onDisk[node] && namedOthers
 	}) {
 		return Confirmed{}, signal.Refuse(signal.Unavailable, "the change is in force at %d nodes but is not confirmed, because too few voters have written it to disk: make it again", len(sent.called)-len(sent.unreached()))
 	}
 	return Confirmed{sent.unreached(), sent.inFiles()}, nil
 }
 
+// describeSilentExtras returns a clause on those nodes that keep the list beside the voters, and have no page.
+func (s *Service) describeSilentExtras(pages map[string]page) (clause string) {
+	for _, set := range s.ownDiskSets() {
+		for _, alias := range set.Extras {
+			if member, _ := s.config.Members().Find(alias); !pages[member.Name].Durable {
+				clause += ", and " + fleet.GivenName(alias) + " keeps them too, but is missing"
+			}
+		}
+	}
+	return clause
+}
+
 // prepare returns entries that replace all that the node knows of the same keys.
 func (s *Service) prepare(who []token.Revocation, note string, restore bool) (entries []Entry, err error) {
-	size, _ := s.list.sizes()
+	size := s.entries.Version().Records
 	now := time.Now().UnixMilli()
 	for _, one := range who {
-		old, known := s.list.get(one.Key())
+		old, known := s.entries.Get(one.Key())
 		switch {
 		case known:
 		case restore:
@@ -73,7 +87,7 @@ func (s *Service) prepare(who []token.Revocation, note string, restore bool) (en
 
 // Current returns the entries in force, which include every confirmed change.
 func (s *Service) Current(ctx context.Context) ([]Entry, error) {
-	if _, current := s.readVoters(ctx, s.config.Voters()); !current && (s.InUse() || !s.config.Joined()) {
+	if _, current := s.read(ctx); !current && (s.InUse() || !s.caughtUp()) {
 		return nil, signal.Refuse(signal.Unavailable, "too few voters answer to know who is revoked")
 	}
 	return s.Revoked(), nil

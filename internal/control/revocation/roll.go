@@ -3,96 +3,119 @@ package revocation
 import (
 	"cmp"
 	"context"
-	"maps"
+	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"spillway.example/spillway/internal/base/statefile"
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/peers"
+	"spillway.example/spillway/internal/control/replica"
 )
 
-const (
-	// A node that has gone without a drain stays on the roll for rollMemory. Nobody can tell whether it is dead or cut off.
-	rollMemory = 7 * 24 * time.Hour
-	// maxLost bounds such nodes, for a fleet whose nodes crash and come back under new names.
-	maxLost = 512
-	// rollPrecision is that of the roll's dates, so that a steady fleet seldom writes it.
-	rollPrecision = time.Hour
-)
+// maxNamed keeps a roll's names within one call, for a fleet whose nodes crash and come back under new names.
+const maxNamed = 8192
 
-// Roll is a voter's list of the nodes that may be running. Unlike gossip, it outlasts a restart of all who knew a node that is cut off.
-type Roll struct {
-	file   statefile.File[map[string]int64]
-	health statefile.Health
-
-	mu   sync.Mutex
-	seen map[string]int64 // when each node was last alive, in seconds since 1970. It is replaced, never changed
+// presence is the latest word on whether a node may be running.
+type presence struct {
+	Name string `json:"name"`
+	// Run orders a name's processes. It is their start in milliseconds since 1970, but always above that of one which has left.
+	Run  int64 `json:"run"`
+	Left bool  `json:"left,omitempty"` // that process has been drained
+	Seen int64 `json:"seen"`           // when a process last called, in seconds since 1970
 }
 
-// OpenRoll reads a Roll. With an empty path, it is kept only in memory. After an error the Roll is empty, but can be used.
-func OpenRoll(path string) (*Roll, error) {
-	r := &Roll{file: statefile.File[map[string]int64]{Path: path, Version: 1}}
-	seen, err := r.file.Load()
-	if err == nil {
-		r.seen = seen
+var presenceRules = replica.Rules[presence]{
+	Key: func(p presence) string { return p.Name },
+	Merge: func(a, b presence) presence {
+		return presence{Name: a.Name, Run: max(a.Run, b.Run), Left: a.Left && a.Run >= b.Run || b.Left && b.Run >= a.Run, Seen: max(a.Seen, b.Seen)}
+	},
+	Expires: func(p presence) time.Time { return time.Unix(p.Seen, 0).Add(rollMemory) },
+}
+
+// next returns the least Run of a process that is running.
+func (p presence) next() int64 {
+	if p.Left {
+		return p.Run + 1
 	}
-	return r, err
+	return p.Run
 }
 
-// RollProblem returns an error if the Roll cannot be written.
-func (s *Service) RollProblem() error { return s.config.Roll.health.Problem() }
+// Roll lists the nodes that have read this one, or another keeper. Unlike gossip, it has a node from before that
+// accepts its first token, and outlasts a restart of all who knew a node that is cut off.
+type Roll struct{ *replica.Set[presence] }
 
-func (r *Roll) current() map[string]int64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.seen
+// OpenRoll reads a Roll, and adds the one that release 0.7.1 may have left. With empty paths, it is kept only in memory.
+// After an error the Roll may lack names, but can be used.
+func OpenRoll(path, formerPath string) (Roll, error) {
+	set, err := replica.OpenOrBegin(path, presenceRules)
+	former, formerErr := statefile.File[map[string]int64]{Path: formerPath, Version: 1}.Load()
+	for name, seen := range former {
+		set.Merge(presence{Name: name, Seen: seen})
+	}
+	return Roll{set}, errors.Join(err, formerErr)
 }
 
-// lost returns the nodes of which a view knows nothing.
-func (r *Roll) lost(view *fleet.View) []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.current())), func(name string) bool {
-		isIt := func(m fleet.Member) bool { return m.Name == name }
-		return slices.ContainsFunc(view.Alive, isIt) || slices.ContainsFunc(view.Absent, isIt)
-	})
-}
-
-// call brings the Roll up to date.
-func (r *Roll) call(now time.Time, view *fleet.View) {
-	seen := map[string]int64{}
-	maps.Copy(seen, r.current())
-	for i, member := range slices.Concat(view.Alive, view.Absent) {
-		if member.Drained {
-			delete(seen, member.Name)
-		} else if i < len(view.Alive) {
-			seen[fleet.GivenName(member.Name)] = now.Truncate(rollPrecision).Unix()
+// enrol notes a caller, and returns the least Run with which it counts as running.
+func (r Roll) enrol(q query) (run int64) {
+	now, name := time.Now(), fleet.GivenName(q.Caller)
+	old, known := r.Get(name)
+	if run = q.Run; run == 0 { // release 0.7.1 states none
+		if run = old.Run; !known || old.Left && !q.Drained {
+			run = max(now.UnixMilli(), old.next())
 		}
 	}
-	newestFirst := func(a, b string) int { return cmp.Or(cmp.Compare(seen[b], seen[a]), cmp.Compare(a, b)) }
-	for i, name := range slices.SortedFunc(slices.Values(r.lost(view)), newestFirst) {
-		if i >= maxLost || now.Sub(time.Unix(seen[name], 0)) > rollMemory {
-			delete(seen, name)
-		}
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.seen = seen
-}
-
-// KeepRoll keeps a voter's Roll up to date and on disk, until the context ends.
-func (s *Service) KeepRoll(ctx context.Context) {
-	r := s.config.Roll
-	for stored := r.current(); ctx.Err() == nil; {
+	r.Merge(presence{Name: name, Run: run, Left: q.Drained, Seen: now.Truncate(rollPrecision).Unix()})
+	if r.Durable() && !q.Drained && (!known || old.Left) {
+		saved := make(chan error, 1) // Problem tells of a failure
+		go func() { saved <- r.Save() }()
 		select {
-		case <-ctx.Done(): // once more, since the rest of the fleet may be stopping too
-		case <-time.After(followInterval):
+		case <-saved:
+		case <-time.After(enrolWithin):
 		}
-		if s.config.Voters().Self() < 0 {
+	}
+	latest, _ := r.Get(name)
+	return latest.next()
+}
+
+// strikeOffDrained is for nodes of release 0.7.1, which tell only gossip that they leave.
+func (r Roll) strikeOffDrained(view *fleet.View) {
+	for _, member := range slices.Concat(view.Alive, view.Absent) {
+		if !member.Drained || member.KeepsDiskSets {
 			continue
 		}
-		r.call(time.Now(), s.config.Members())
-		if seen := r.current(); !maps.Equal(seen, stored) && r.health.Watch(func() error { return r.file.Save(seen) }) == nil {
-			stored = seen
+		if p, known := r.Get(member.GivenName()); known && time.Since(time.UnixMilli(p.Run)) > gossipLag {
+			p.Left = true
+			r.Merge(p)
+		}
+	}
+}
+
+// running names the nodes that may be, those that have called most lately first.
+func (r Roll) running() (names []string) {
+	all := slices.DeleteFunc(r.All(), func(p presence) bool { return p.Left })
+	slices.SortStableFunc(all, func(a, b presence) int { return cmp.Compare(b.Seen, a.Seen) })
+	for _, p := range all[:min(len(all), maxNamed)] {
+		names = append(names, p.Name)
+	}
+	return names
+}
+
+// Leave takes the node off the roll, for a drain. It returns once one other keeper knows, which tells the rest.
+func (s *Service) Leave(ctx context.Context) {
+	if s.left.Store(true); !s.InUse() {
+		return
+	}
+	keepers := s.keepers()
+	told := make(chan bool, len(keepers))
+	for _, node := range keepers {
+		go func() {
+			told <- len(peers.Call(ctx, s.config.Peers, []string{node}, fetchCall, s.query(node, page{}))) > 0 && node != s.config.Name
+		}()
+	}
+	for range keepers {
+		if <-told {
+			return
 		}
 	}
 }

@@ -1,8 +1,7 @@
 package revocation
 
 import (
-	"context"
-	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -13,43 +12,87 @@ import (
 	"spillway.example/spillway/internal/control/fleet"
 )
 
+func wantRunning(t *testing.T, when string, r Roll, want ...string) {
+	t.Helper()
+	if got := slices.Sorted(slices.Values(r.running())); !slices.Equal(got, want) {
+		t.Errorf("%s, the roll has %v and not %v", when, got, want)
+	}
+}
+
 func TestTheRollKeepsALostNodeForAWeekAndNoDrainedOne(t *testing.T) {
-	r, now, alone := new(Roll), time.Now(), &fleet.View{Alive: []fleet.Member{{Name: "voter"}}}
-	r.call(now, &fleet.View{Alive: []fleet.Member{{Name: "voter"}, {Name: "lost"}, {Name: "drained"}}})
-	r.call(now, &fleet.View{Alive: alone.Alive, Absent: []fleet.Member{{Name: "lost"}, {Name: "drained", Drained: true}}})
-	if r.call(now.Add(6*24*time.Hour), alone); !slices.Equal(r.lost(alone), []string{"lost"}) {
-		t.Errorf("after six days, the lost are %v", r.lost(alone))
-	}
-	if r.call(now.Add(8*24*time.Hour), alone); len(r.lost(alone)) > 0 {
-		t.Errorf("after eight days, the lost are %v", r.lost(alone))
-	}
-}
-
-func TestTheRollKeepsOnlyTheLatestOfManyLostNodes(t *testing.T) {
-	r, now, many := new(Roll), time.Now(), new(fleet.View)
-	for i := range 2 * maxLost {
-		many.Alive = append(many.Alive, fleet.Member{Name: fmt.Sprint("edge-", i)})
-	}
-	r.call(now, many)
-	r.call(now.Add(2*time.Hour), &fleet.View{Alive: []fleet.Member{{Name: "latest"}}})
-	r.call(now.Add(3*time.Hour), new(fleet.View))
-	if lost := r.lost(new(fleet.View)); len(lost) != maxLost || !slices.Contains(lost, "latest") {
-		t.Errorf("the lost are %v", lost)
-	}
-}
-
-func TestAVoterThatStopsWithTheFleetStoresWhoWasDrained(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		path, stopAt := filepath.Join(t.TempDir(), "members.json"), time.Now().Add(followInterval*3/2)
-		s := &Service{config: Config{Roll: testkit.Must(OpenRoll(path)), Voters: func() fleet.Voters { return fleet.Voters{{Self: true}} }}}
-		s.config.Members = func() *fleet.View {
-			return &fleet.View{Alive: []fleet.Member{{Name: "drained", Drained: !time.Now().Before(stopAt)}, {Name: "running"}}}
+		r := testkit.Must(OpenRoll("", ""))
+		for _, q := range []query{{Caller: "lost", Run: 1}, {Caller: "drained", Run: 1, Drained: true}, {Caller: "drained", Run: 1}} { // the last was delayed
+			r.enrol(q)
 		}
-		ctx, cancel := context.WithDeadline(t.Context(), stopAt)
-		defer cancel()
-		s.KeepRoll(ctx)
-		if lost := testkit.Must(OpenRoll(path)).lost(new(fleet.View)); !slices.Equal(lost, []string{"running"}) {
-			t.Errorf("the next start has %v", lost)
+		time.Sleep(6 * 24 * time.Hour)
+		wantRunning(t, "after six days", r, "lost")
+		time.Sleep(2 * 24 * time.Hour)
+		wantRunning(t, "after eight days", r)
+	})
+}
+
+func TestANodeThatIsCutOffRefusesNewHoldersLongBeforeTheRollForgetsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, s := testkit.Must(OpenRoll("", "")), &Service{lease: lease, config: Config{Changed: func() {}}}
+		r.enrol(query{Caller: "cut-off", Run: 1})
+		s.renew(time.Now())
+		for hour := 1; hour <= 8*24; hour++ {
+			time.Sleep(time.Hour + time.Second)
+			if admits := s.Doubt(false) == nil; admits != (hour < 24) || hour < 48 && len(r.running()) == 0 || s.Doubt(true) != nil || s.LeaseWarning() == "" {
+				t.Fatalf("after %d hours it says %v, warns %q, and the roll has %v", hour, s.Doubt(false), s.LeaseWarning(), r.running())
+			}
 		}
 	})
+}
+
+func TestWordOfADrainDoesNotStrikeOffALaterProcess(t *testing.T) {
+	saw, missed := testkit.Must(OpenRoll("", "")), testkit.Must(OpenRoll("", ""))
+	saw.enrol(query{Caller: "edge", Run: 100, Drained: true})
+	missed.enrol(query{Caller: "edge", Run: 200})
+	missed.Merge(saw.All()...)
+	wantRunning(t, "after a restart", missed, "edge")
+	saw.enrol(query{Caller: "edge", Run: saw.enrol(query{Caller: "edge", Run: 50})})
+	wantRunning(t, "after a restart with a slow clock", saw, "edge")
+}
+
+func TestTheRollFollowsANodeOfTheEarlierRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, drained := testkit.Must(OpenRoll("", "")), &fleet.View{Absent: []fleet.Member{{Name: "old", Drained: true}}}
+		r.enrol(query{Caller: "old"})
+		time.Sleep(time.Minute)
+		r.strikeOffDrained(drained)
+		wantRunning(t, "after its drain", r)
+		r.enrol(query{Caller: "old"})
+		r.strikeOffDrained(drained)
+		wantRunning(t, "after a start that gossip has not told of", r, "old")
+	})
+}
+
+func TestANewcomerIsOnDiskAtOnceAndADrainOnceTheNodeCloses(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "members.log")
+	testkit.Must(0, os.WriteFile(path, []byte("damaged"), 0o600))
+	synctest.Test(t, func(t *testing.T) { // in which no disk is slow
+		r, err := OpenRoll(path, "")
+		if err == nil {
+			t.Error("the damage has passed")
+		}
+		r.enrol(query{Caller: "drained", Run: 1})
+		r.enrol(query{Caller: "running", Run: 1})
+		wantRunning(t, "after a kill", testkit.Must(OpenRoll(path, "")), "drained", "running")
+		r.enrol(query{Caller: "drained", Run: 1, Drained: true})
+		testkit.Must(0, r.Close())
+		wantRunning(t, "after a stop", testkit.Must(OpenRoll(path, "")), "running")
+	})
+}
+
+func TestTheRollNamesOnlyTheLatestOfVeryManyNodes(t *testing.T) {
+	r := testkit.Must(OpenRoll("", ""))
+	for i := range 2 * maxNamed {
+		r.Merge(presence{Name: time.Duration(i).String(), Seen: time.Now().Add(-2 * time.Hour).Unix()})
+	}
+	r.enrol(query{Caller: "latest", Run: 1})
+	if names := r.running(); len(names) != maxNamed || names[0] != "latest" {
+		t.Errorf("it names %d nodes, from %s on", len(names), names[0])
+	}
 }

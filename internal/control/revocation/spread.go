@@ -19,8 +19,9 @@ const (
 
 // obeyed says that a node refuses the revoked holders of a change, and has ended their sessions.
 type obeyed struct {
-	InFile []string `codec:",omitempty"` // the restored holders that its --revoked-file still has
-	Others []string `codec:",omitempty"` // from a voter: the nodes that may be running, as far as it knows
+	InFile   []string  `codec:",omitempty"` // the restored holders that its --revoked-file still has
+	Others   []string  `codec:",omitempty"` // the nodes that may be running, as far as it knows
+	DiskSets []diskSet `codec:",omitempty"` // which may have been proposed since the change began
 }
 
 func (s *Service) obey(_ context.Context, entries []Entry) (reply obeyed, _ error) {
@@ -30,9 +31,8 @@ func (s *Service) obey(_ context.Context, entries []Entry) (reply obeyed, _ erro
 			reply.InFile = append(reply.InFile, entry.Holder)
 		}
 	}
-	if s.config.Voters().Self() >= 0 {
-		s.forgetListedNewcomers()
-		reply.Others = slices.Concat(s.newcomers.names(), s.config.Running(""), s.config.Roll.lost(s.config.Members()))
+	if reply.Others, reply.DiskSets = s.config.Roll.running(), s.ownDiskSets(); s.config.Voters().Self() >= 0 {
+		reply.Others = append(reply.Others, s.config.Running("")...)
 	}
 	return reply, nil
 }
@@ -44,18 +44,8 @@ func (s *Service) store(_ context.Context, entries []Entry) (onDisk bool, _ erro
 
 // enforce returns once the entries' sessions have ended, even if another call has brought the entries first and is still ending them.
 func (s *Service) enforce(entries []Entry) {
-	if !s.take(entries) {
-		s.config.Changed()
-	}
-}
-
-func (s *Service) forgetListedNewcomers() {
-	view := s.config.Members()
-	for _, node := range s.newcomers.names() {
-		if member, listed := view.Find(node); listed && !member.Drained {
-			s.newcomers.remove(node)
-		}
-	}
+	s.entries.Merge(entries...)
+	s.noteChanged(entries)
 }
 
 // round is what came of sending a change, by node.
@@ -66,7 +56,7 @@ type round struct {
 }
 
 // spread sends a change to every node that may be running. Gossip is late to tell of one that has just started. But that accepts no token
-// until it has read a majority of the voters. So of any majority that takes the change, one has either given it to that node, or names the node.
+// until it has read a quorum. So of any majority of that quorum that takes the change, one has either given it to that node, or names the node.
 func (s *Service) spread(ctx context.Context, entries []Entry) round {
 	r := round{obeyed: map[string]obeyed{}, onDisk: map[string]bool{}}
 	for nodes := s.config.Running(""); len(nodes) > 0; nodes = s.uncalled(r) {
@@ -80,11 +70,14 @@ func (s *Service) spread(ctx context.Context, entries []Entry) round {
 	return r
 }
 
-// uncalled returns the nodes that voters have named, and that have not been called.
+// uncalled returns the nodes that keepers have named, and that have not been called. Any other node's roll may lack a drain.
 func (s *Service) uncalled(r round) (nodes []string) {
 	view := s.config.Members()
 	for _, reply := range r.obeyed {
-		for _, node := range reply.Others {
+		s.diskSets.Merge(reply.DiskSets...)
+	}
+	for _, keeper := range s.keepers() {
+		for _, node := range r.obeyed[keeper].Others {
 			if member, listed := view.Find(node); listed { // the voter may know it by its alias
 				node = member.Name
 			}

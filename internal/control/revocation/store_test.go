@@ -14,7 +14,7 @@ func TestAWriteUnderAnotherDirectoryDoesNotCount(t *testing.T) {
 	path := filepath.Join(directory, "revocations.json")
 	store := testkit.Must(Open(path))
 	testkit.Must(0, errors.Join(os.Rename(directory, directory+".away"), os.Mkdir(directory, 0o700)))
-	store.list.merge([]Entry{{Key: "ann", Holder: "ann", Stamp: 1}})
+	store.entries.Merge(Entry{Key: "ann", Holder: "ann", Stamp: 1})
 	if store.save() == nil || store.Problem() == nil {
 		t.Error("the write has counted")
 	}

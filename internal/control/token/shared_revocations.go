@@ -15,7 +15,10 @@ type SharedRevocations interface {
 	// Check returns a *signal.Refusal if the node's list has a holder or its token.
 	Check(signal.Holder) error
 	// Doubt returns a *signal.Refusal while the node may lack a revocation from before its start, and otherwise nil.
-	Doubt() error
+	// Unless the holder is returning, it also does once the node has been out of touch for too long.
+	Doubt(returning bool) error
+	// AwaitStart holds a request for a few seconds at most, if the node has just started and is about to know who is revoked.
+	AwaitStart()
 }
 
 // CheckHolder returns a *signal.Refusal if either of the node's lists has a holder or its token.
@@ -28,16 +31,19 @@ func (v Verifier) CheckHolder(holder signal.Holder) error {
 
 // admitHolder is CheckHolder for a token that no other node has checked. It also refuses while the node cannot know.
 func (v Verifier) admitHolder(holder signal.Holder) error {
+	if v.Shared != nil {
+		v.Shared.AwaitStart()
+	}
 	doubt := v.Doubt() // first, since the node may catch up between the two
 	return cmp.Or(v.CheckHolder(holder), doubt)
 }
 
-// Doubt returns a *signal.Refusal while the node accepts no token, because it does not know who is revoked.
+// Doubt returns a *signal.Refusal while the node refuses good tokens, because it does not know who is revoked.
 func (v Verifier) Doubt() error {
 	if v.Shared == nil {
 		return nil
 	}
-	return v.Shared.Doubt()
+	return v.Shared.Doubt(v.Returning)
 }
 
 // ParseRevocations is ParseRevocation for several texts. Its error does not quote the bad one, which may hold a token.

@@ -127,10 +127,16 @@ func (v Verifier) ReadTicket(text, broadcast string, now time.Time) Ticket {
 
 // CheckViewer returns the scope and holder of a token for watching the broadcast, which may be limited to one stream.
 // A viewer whose ticket was issued on this very token may move for a while after the token has expired.
+// One with a ticket of its own holder's is Returning.
 func (v Verifier) CheckViewer(token string, ticket Ticket, broadcast string, now time.Time) (Scope, signal.Holder, error) {
 	var grace time.Duration
 	if ticket.Holder.Token == fingerprint(token) {
 		grace = moveGrace // the ticket also shows that the token's start has passed
 	}
-	return v.read(token, Scope{Action: Watch, Broadcast: broadcast}, now, jwt.WithLeeway(grace))
+	v.Returning = true
+	scope, holder, err := v.read(token, Scope{Action: Watch, Broadcast: broadcast}, now, jwt.WithLeeway(grace))
+	if v.Returning = holder.String() == ticket.Holder.String(); err == nil {
+		err = v.Doubt()
+	}
+	return scope, holder, err
 }

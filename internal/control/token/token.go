@@ -73,6 +73,8 @@ type Verifier struct {
 	Ring        *secret.Ring
 	Revocations *Revocations
 	Shared      SharedRevocations // may be nil
+	// Returning says that the holder has been admitted before, and is failing over or reconnecting.
+	Returning bool
 }
 
 // Check returns the holder of a token that allows what is wanted at the given time, and

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -32,7 +31,7 @@ func (c Config) guard(next, doubted http.Handler) http.Handler {
 		if !c.Loopback || !namesLoopback(r.Host) {
 			scope := token.Scope{Action: actionFor(r), Broadcast: token.AnyBroadcast}
 			if _, err := c.Tokens.Check(shownToken(r), scope, time.Now()); err != nil {
-				if scope.Action == token.Metrics && errors.Is(err, revocation.ErrNotCaughtUp) {
+				if scope.Action == token.Metrics && revocation.IsDoubt(err) {
 					doubted.ServeHTTP(w, r)
 					return
 				}

@@ -1,0 +1,96 @@
+package revocation
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
+)
+
+var (
+	errNotCaughtUp = signal.Refuse(signal.Unavailable, "this node has started, and too few voters have caught up or answer, so it does not know who is revoked")
+	errLapsed      = signal.Refuse(signal.Unavailable, "this node has reached too few voters for over a day, so it does not know who is revoked")
+)
+
+// IsDoubt reports whether nothing is wrong with a token but that the node does not know who is revoked.
+func IsDoubt(err error) bool { return errors.Is(err, errNotCaughtUp) || errors.Is(err, errLapsed) }
+
+// renew notes that the node has every change that was confirmed before a time.
+func (s *Service) renew(at time.Time) {
+	if s.renewed.Swap(&at) == nil {
+		s.config.Changed()
+	}
+}
+
+func (s *Service) caughtUp() bool { return s.renewed.Load() != nil }
+
+// leaseAge is for a node that has caught up. It also goes by the wall clock, since the other stops while a machine sleeps.
+func (s *Service) leaseAge() time.Duration {
+	at := *s.renewed.Load()
+	return max(time.Since(at), time.Since(at.Round(0)))
+}
+
+// renewIfUnused renews the lease if too few voters have a state directory to confirm a change, and no node has one from earlier.
+// A node that has seen that goes on serving when they get directories.
+func (s *Service) renewIfUnused() {
+	if s.config.Joined() && !s.config.Rumour.Heard() && !s.config.Voters().Majority(func(voter fleet.Voter) bool {
+		member, listed := s.config.Members().Find(voter.Name)
+		return !listed || member.KeepsState
+	}) {
+		s.renew(time.Now())
+	}
+}
+
+// Check implements token.SharedRevocations. A node serves nobody who is on its list. But until it has caught up,
+// that list may have holders who have been let back in, so it does not tell them that they are revoked.
+func (s *Service) Check(holder signal.Holder) error {
+	switch caughtUp := s.caughtUp(); {
+	case !s.has(holder):
+		return nil
+	case caughtUp:
+		return token.ErrRevoked
+	default:
+		return errNotCaughtUp
+	}
+}
+
+// Doubt implements token.SharedRevocations.
+func (s *Service) Doubt(returning bool) error {
+	switch {
+	case !s.caughtUp():
+		return errNotCaughtUp
+	case !returning && s.leaseAge() > s.lease:
+		return errLapsed
+	}
+	return nil
+}
+
+// AwaitStart implements token.SharedRevocations. A node that lacks a voter refuses at once, since another door may serve.
+func (s *Service) AwaitStart() {
+	if s.caughtUp() {
+		return
+	}
+	for deadline := time.Now().Add(holdWithin); time.Now().Before(deadline); time.Sleep(catchUpInterval / 10) {
+		if s.renewIfUnused(); s.caughtUp() || s.lacksVoters.Load() {
+			return
+		}
+	}
+}
+
+// LeaseWarning tells an operator of a node that refuses tokens, or will. It is empty if all is well.
+func (s *Service) LeaseWarning() string {
+	const remedy = ": start the voters that are missing, with an empty state directory if theirs is lost"
+	if !s.caughtUp() {
+		return "it accepts no token, because it has not learnt who is revoked" + remedy
+	}
+	switch age := s.leaseAge(); {
+	case age > s.lease:
+		return "it admits no new holder of a token, because it has not learnt for over a day who is revoked" + remedy
+	case age > s.lease/warningsPerLease:
+		return fmt.Sprintf("in %v it will admit no new holder of a token, because it cannot learn who is revoked", (s.lease-age).Truncate(time.Minute)) + remedy
+	}
+	return ""
+}
