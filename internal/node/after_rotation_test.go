@@ -10,6 +10,9 @@ import (
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
@@ -25,32 +28,64 @@ func (c *cluster) rotateSecret() {
 
 func TestAViewerKeepsItsFailoverSeatThroughARotation(t *testing.T) {
 	t.Parallel()
-	moveAfterARotation(t, false)
+	moveAfterARotation(t, func(_ *cluster, door *Node) *Node { return door })
 }
 
 func TestAViewerKeepsItsFailoverSeatAtADoorThatStartsAfterARotation(t *testing.T) {
 	t.Parallel()
-	if !testkit.ExpectFailure(t, `the mover got 503 full`) {
-		moveAfterARotation(t, true)
-	}
+	moveAfterARotation(t, func(c *cluster, _ *Node) *Node { return c.add("door", "door", func(c *Config) { c.Public = true }) })
 }
 
-func moveAfterARotation(t *testing.T, newDoor bool) {
+// The node that restarts has issued the tickets, and is the only voter.
+func TestAViewerKeepsItsFailoverSeatThroughARestartAfterARotation(t *testing.T) {
+	t.Parallel()
+	moveAfterARotation(t, func(c *cluster, old *Node) *Node {
+		config := old.plan.Config
+		config.Gossip, config.Link = old.fleet.Addr(), old.self.Link.String()
+		old.Close()
+		door := c.start(config)
+		c.eventually("it has its fleet", func() bool { return len(door.fleet.View().Alive) == 3 })
+		time.Sleep(2 * time.Second)
+		c.publish(door, "game", 0)
+		return door
+	})
+}
+
+func TestARemovedSecretOpensNoFailoverSeat(t *testing.T) {
+	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		fourSeats := func(c *Config) { c.Seats, c.Public = 4, true }
-		door := c.add("origin", "origin", func(c *Config) { c.Public = true })
-		c.add("a", "edge", fourSeats)
-		c.add("b", "edge", fourSeats)
-		c.publish(door, "game", 0)
-		var ticket string
-		for range 8 {
-			ticket = c.sit(door, "/whep/cup/game").header.Get("Spillway-Ticket")
-		}
-		if c.rotateSecret(); newDoor {
-			door = c.add("door", "door", func(c *Config) { c.Public = true })
-		}
-		if r := c.do(http.MethodPost, door.self.URL+"/whep/cup/game?ticket="+ticket, viewerOffer, "Content-Type", "application/sdp"); r.status != http.StatusCreated {
+		door, _ := c.fillTwoEdges()
+		thief := token.Verifier{Ring: testkit.Must(secret.Parse(c.secret))}
+		fingerprint, _ := offer.SoleFingerprint(viewerOffer)
+		forged := testkit.Must(thief.SignTicket(token.Ticket{Broadcast: "cup", Edge: "gone", Client: token.ClientID(fingerprint)}, token.Ticket{}, time.Now()))
+		c.rotateSecret()
+		c.expect(c.move(door, forged), http.StatusServiceUnavailable, signal.Full)
+	})
+}
+
+func (c *cluster) fillTwoEdges() (door *Node, lastTicket string) {
+	fourSeats := func(c *Config) { c.Seats, c.Public = 4, true }
+	door = c.add("origin", "origin", func(c *Config) { c.Public = true })
+	c.add("a", "edge", fourSeats)
+	c.add("b", "edge", fourSeats)
+	c.publish(door, "game", 0)
+	for range 8 {
+		lastTicket = c.sit(door, "/whep/cup/game").header.Get("Spillway-Ticket")
+	}
+	return door, lastTicket
+}
+
+func (c *cluster) move(door *Node, ticket string) response {
+	return c.do(http.MethodPost, door.self.URL+"/whep/cup/game?ticket="+ticket, viewerOffer, "Content-Type", "application/sdp")
+}
+
+func moveAfterARotation(t *testing.T, nextDoor func(*cluster, *Node) *Node) {
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		door, ticket := c.fillTwoEdges()
+		c.rotateSecret()
+		if r := c.move(nextDoor(c, door), ticket); r.status != http.StatusCreated {
 			t.Errorf("the mover got %d %s", r.status, r.reason)
 		}
 	})

@@ -23,6 +23,7 @@ import (
 	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/rpc"
+	"spillway.example/spillway/internal/control/seals"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media/timed"
@@ -50,6 +51,7 @@ type Node struct {
 	calls       *rpc.Endpoint
 	permits     *permit.Peer
 	revocations *revocation.Service
+	seals       *seals.Keys
 	posted      timed.Hints
 	inherited   inheritedSignOffs
 	webhooks    *webhook.Service // nil unless it is an origin

@@ -123,5 +123,6 @@ func (n *Node) reloadSecret() (changed bool, err error) {
 	if changed, err = n.ring.Reload(); !changed {
 		return false, err
 	}
+	defer n.seals.Prompt()
 	return true, errors.Join(err, n.fleet.Rekey(), n.calls.Rekey())
 }

@@ -5,6 +5,7 @@ import (
 	"strconv"
 
 	"spillway.example/spillway/internal/control/revocation"
+	"spillway.example/spillway/internal/control/seals"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/status"
 )
@@ -23,6 +24,7 @@ func (n *Node) openRevocations() error {
 		Changed: n.endRevokedSessions, File: n.plan.revocations, Rumour: n.fleet.Revocations(), NewFleet: n.machine.NewFleet, Shortcuts: n.machine.Revocations,
 	})
 	n.closeState(n.revocations.Close)
+	n.seals = seals.New(n.peers(), n.fleet.Voters)
 	return nil
 }
 
@@ -30,6 +32,7 @@ func (n *Node) followRevocations() error {
 	n.runUntilClosed(n.revocations.Follow)
 	n.runUntilClosed(n.revocations.KeepSaved)
 	n.runUntilClosed(n.revocations.TendDiskSets)
+	n.runUntilClosed(n.seals.Run)
 	return nil
 }
 
@@ -40,7 +43,7 @@ func (n *Node) endRevokedSessions() {
 }
 
 func (n *Node) verifier() token.Verifier {
-	return token.Verifier{Ring: n.ring, Revocations: n.plan.revocations, Shared: n.revocations}
+	return token.Verifier{Ring: n.ring, Revocations: n.plan.revocations, Shared: n.revocations, Seals: n.seals}
 }
 
 // describeRevocations sums up those of the node's file and those of the admin API together.

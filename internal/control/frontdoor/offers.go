@@ -134,7 +134,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if ticket.Client = token.ClientID(reply.Grant.Fingerprint); caller.played {
 		ticket.Played = caller.ticket.Played // it may fail here, and a false claim must not be made good by moving
 	}
-	next, err := token.SignTicket(d.config.Tokens.Ring, ticket, left, time.Now())
+	next, err := d.config.Tokens.SignTicket(ticket, left, time.Now())
 	if err != nil {
 		d.abandon(edge, reply.Grant.Session)
 		return err

@@ -31,7 +31,7 @@ func (d *Door) renewToken(w http.ResponseWriter, r *http.Request, serial uint32)
 	if ticket := reply.Ticket; ticket != nil {
 		edges := strings.Split(r.PathValue("node"), holderSeparator)
 		ticket.Edge, ticket.Backups = edges[0], strings.Join(edges[1:], ",")
-		signed, err := token.SignTicket(d.config.Tokens.Ring, *ticket, token.Ticket{}, time.Now())
+		signed, err := d.config.Tokens.SignTicket(*ticket, token.Ticket{}, time.Now())
 		if err != nil {
 			return err
 		}

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -58,9 +59,9 @@ func (d *derived) name() string { return hex.EncodeToString(d[naming][:8]) }
 
 // Ring is the set of secrets in force. It is safe for concurrent use.
 type Ring struct {
-	path    string // empty unless the ring was loaded from a file
-	secrets atomic.Pointer[[]derived]
-	retired atomic.Pointer[[]retiredKey] // the newest first
+	path      string // empty unless the ring was loaded from a file
+	secrets   atomic.Pointer[[]derived]
+	retiredAt atomic.Pointer[time.Time] // when one was last removed
 	// inForce and lastRead are the file's secrets as they are written. They belong to Reload.
 	inForce, lastRead []string
 }
@@ -86,7 +87,7 @@ func (r *Ring) use(secrets []string) (err error) {
 			return err
 		}
 	}
-	r.retire(keys)
+	r.noteRetired(keys)
 	r.inForce = secrets
 	r.secrets.Store(&keys)
 	return nil

@@ -12,7 +12,7 @@ import (
 func TestARecordedTicketIsStillGood(t *testing.T) {
 	ring, issued := testkit.Must(secret.Parse("the secret of the recorded ticket")), time.Unix(1_800_000_000, 0)
 	want := Ticket{Broadcast: "cup", Edge: "edge-2", Holder: signal.Holder{Name: "ann", Token: "token-1"}, Played: Stay{Edge: "edge-1", Serial: 7}, Client: ClientID("sha-256 AB:CD")}
-	recorded := testkit.Golden(t, "testdata/ticket.txt", []string{testkit.Must(SignTicket(ring, want, Ticket{}, issued))})
+	recorded := testkit.Golden(t, "testdata/ticket.txt", []string{testkit.Must(Verifier{Ring: ring}.SignTicket(want, Ticket{}, issued))})
 	if got := (Verifier{Ring: ring}).ReadTicket(recorded[0], "cup", issued.Add(time.Hour)); got != want {
 		t.Errorf("it reads as %+v. %s", got, testkit.GoldenAdvice)
 	}

@@ -102,7 +102,7 @@ func TestABadLineIsReportedAndLetsNobodyBackIn(t *testing.T) {
 	for _, bad := range []string{
 		"ann replaced by cy", "ann, cy", "Zo\xeb", cy[:len(cy)-3], cy + " " + ann,
 		cy[:40], "ann" + cy, "https://cup.example/live#" + cy[:len(cy)-3],
-		strings.Repeat("a", 129), testkit.Must(token.SignTicket(verifier(ours).Ring, token.Ticket{Broadcast: "cup", Edge: "edge-1"}, token.Ticket{}, now)),
+		strings.Repeat("a", 129), testkit.Must(token.Verifier{Ring: verifier(ours).Ring}.SignTicket(token.Ticket{Broadcast: "cup", Edge: "edge-1"}, token.Ticket{}, now)),
 	} {
 		r := newRevoking(t, "ann\n")
 		r.write(t, "bob\n"+bad)
@@ -213,7 +213,7 @@ func TestTokensThatAreSignedTogetherAreRevokedApart(t *testing.T) {
 
 func TestATicketGoesWithItsHolder(t *testing.T) {
 	r, ann := newRevoking(t, ""), signFor("ann")
-	text := testkit.Must(token.SignTicket(r.Ring, token.Ticket{Broadcast: "cup", Edge: "edge-1", Holder: testkit.Must(r.Check(ann, watchCup, now))}, token.Ticket{}, now))
+	text := testkit.Must(token.Verifier{Ring: r.Ring}.SignTicket(token.Ticket{Broadcast: "cup", Edge: "edge-1", Holder: testkit.Must(r.Check(ann, watchCup, now))}, token.Ticket{}, now))
 	ticket := r.ReadTicket(text, "cup", now)
 	r.write(t, "ann\n")
 	testkit.Must(r.Revocations.Reload())

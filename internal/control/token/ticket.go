@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// ticketLife outlasts any one sitting.
-	ticketLife = 24 * time.Hour
+	// TicketLife outlasts any one sitting.
+	TicketLife = 24 * time.Hour
 	// briefStay is how soon a viewer must leave an edge for the next ticket to remember that.
 	briefStay = 10 * time.Second
 	// retryAfter outlasts a failed connection and the next offer, so a viewer hears a reason between two tries of an edge that it cannot reach.
@@ -92,33 +92,30 @@ type ticketClaims struct {
 
 // SignTicket signs the ticket of a viewer that an edge has just admitted,
 // given its last ticket, which may be the zero Ticket.
-func SignTicket(ring *secret.Ring, ticket, last Ticket, now time.Time) (string, error) {
+func (v Verifier) SignTicket(ticket, last Ticket, now time.Time) (string, error) {
 	if last.brief {
 		ticket.Before = strings.Join(signal.Lately(last.before(), last.Edge), ",")
 	}
-	return sign(ring, secret.Tickets, ticketClaims{Ticket: ticket, RegisteredClaims: expiring(now.Add(ticketLife))})
+	return v.signAndSeal(ticketClaims{Ticket: ticket, RegisteredClaims: expiring(now.Add(TicketLife))})
 }
 
 // ReadTicket returns the ticket, or the zero Ticket unless it is good for the broadcast and its holder is not revoked.
 //
-// A seated viewer cannot renew its ticket, so that outlives the secret which signed it. It then vouches for no token, since that secret may have leaked.
+// One whose secret has been removed counts by its seal. It then vouches for no token, since that may have been forged with the same secret.
 func (v Verifier) ReadTicket(text, broadcast string, now time.Time) Ticket {
 	var claims ticketClaims
-	signedWith := func(keys [][]byte) bool {
-		return len(keys) > 0 && verify(func() [][]byte { return keys }, text, &claims, now) == nil
-	}
 	if text == "" {
 		return Ticket{}
 	}
-	inForce := signedWith(v.Ring.Keys(secret.Tickets))
-	if !inForce && !signedWith(v.Ring.RetiredTicketKeys(now.Add(-ticketLife))) || claims.Broadcast != broadcast || v.CheckHolder(claims.Holder) != nil {
+	inForce := verify(func() [][]byte { return v.Ring.Keys(secret.Tickets) }, text, &claims, now) == nil
+	if !inForce && !v.readSealed(text, &claims, now) || claims.Broadcast != broadcast || v.CheckHolder(claims.Holder) != nil {
 		return Ticket{}
 	}
 	if !inForce {
 		claims.Holder = signal.Holder{}
 	}
-	claims.brief = claims.ExpiresAt.Sub(now) > ticketLife-briefStay
-	claims.justTried = claims.ExpiresAt.Sub(now) > ticketLife-retryAfter
+	claims.brief = claims.ExpiresAt.Sub(now) > TicketLife-briefStay
+	claims.justTried = claims.ExpiresAt.Sub(now) > TicketLife-retryAfter
 	if !claims.brief {
 		claims.Before = ""
 	}

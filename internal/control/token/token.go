@@ -73,6 +73,7 @@ type Verifier struct {
 	Ring        *secret.Ring
 	Revocations *Revocations
 	Shared      SharedRevocations // may be nil
+	Seals       Seals             // may be nil
 	// Returning says that the holder has been admitted before, and is failing over or reconnecting.
 	Returning bool
 }

@@ -53,7 +53,7 @@ func TestATokenHoldsForOneActionOneBroadcastAndATime(t *testing.T) {
 		"with a line end": {good + "\n", 0, signal.Unauthorized},
 		"metrics":         {sign(ours, token.Metrics, token.AnyBroadcast), 0, signal.Forbidden},
 		"other cluster":   {sign(theirs, token.Watch, "cup"), 0, signal.Unauthorized},
-		"a ticket":        {testkit.Must(token.SignTicket(ring, token.Ticket{Broadcast: "cup", Edge: "edge-1"}, token.Ticket{}, now)), 0, signal.Unauthorized},
+		"a ticket":        {testkit.Must(token.Verifier{Ring: ring}.SignTicket(token.Ticket{Broadcast: "cup", Edge: "edge-1"}, token.Ticket{}, now)), 0, signal.Unauthorized},
 		"other broadcast": {sign(ours, token.Watch, "cup2"), 0, signal.Forbidden},
 		"to publish":      {sign(ours, token.Publish, "cup"), 0, signal.Forbidden},
 		"admin":           {sign(ours, token.Admin, token.AnyBroadcast), 0, signal.Forbidden},
@@ -81,7 +81,7 @@ func TestATicketRemembersAnEdgeThatWasLeftAtOnce(t *testing.T) {
 		var ticket token.Ticket
 		at := now
 		for i, edge := range []string{"edge-1", "edge-2"} {
-			text := testkit.Must(token.SignTicket(ring, token.Ticket{Broadcast: "cup", Edge: edge}, ticket, at))
+			text := testkit.Must(token.Verifier{Ring: ring}.SignTicket(token.Ticket{Broadcast: "cup", Edge: edge}, ticket, at))
 			at = at.Add(stays[i])
 			ticket = verifier(ours).ReadTicket(text, "cup", at)
 		}
@@ -95,7 +95,7 @@ func TestATicketRemembersEveryEdgeOfARunOfBriefStays(t *testing.T) {
 	ring := testkit.Must(secret.Parse(ours))
 	var ticket token.Ticket
 	for _, edge := range []string{"a", "b", "c", "b", "d"} {
-		ticket = verifier(ours).ReadTicket(testkit.Must(token.SignTicket(ring, token.Ticket{Broadcast: "cup", Edge: edge}, ticket, now)), "cup", now)
+		ticket = verifier(ours).ReadTicket(testkit.Must(token.Verifier{Ring: ring}.SignTicket(token.Ticket{Broadcast: "cup", Edge: edge}, ticket, now)), "cup", now)
 	}
 	if got := strings.Join(ticket.Edges(), " "); got != "a c b d" {
 		t.Errorf("the ticket names %s", got)
@@ -104,7 +104,7 @@ func TestATicketRemembersEveryEdgeOfARunOfBriefStays(t *testing.T) {
 
 func TestATicketHoldsForItsBroadcastOnly(t *testing.T) {
 	ring := testkit.Must(secret.Parse(ours))
-	ticket := testkit.Must(token.SignTicket(ring, token.Ticket{Broadcast: "cup", Edge: "edge-1"}, token.Ticket{}, now))
+	ticket := testkit.Must(token.Verifier{Ring: ring}.SignTicket(token.Ticket{Broadcast: "cup", Edge: "edge-1"}, token.Ticket{}, now))
 	if got := verifier(ours).ReadTicket(ticket, "cup", now).Edge; got != "edge-1" {
 		t.Errorf("it names %q", got)
 	}
@@ -125,7 +125,7 @@ func TestAViewerCanMoveForAWhileAfterItsTokenExpires(t *testing.T) {
 	move := func(shown, admittedOn string, later time.Duration) signal.Reason {
 		at := now.Add(later)
 		holder, _ := verifier(ours).Check(admittedOn, watchCup, now) // a public door admits the zero Holder
-		ticket := verifier(ours).ReadTicket(testkit.Must(token.SignTicket(ring, token.Ticket{Broadcast: "cup", Edge: "edge-1", Holder: holder}, token.Ticket{}, at)), "cup", at)
+		ticket := verifier(ours).ReadTicket(testkit.Must(token.Verifier{Ring: ring}.SignTicket(token.Ticket{Broadcast: "cup", Edge: "edge-1", Holder: holder}, token.Ticket{}, at)), "cup", at)
 		_, _, err := verifier(ours).CheckViewer(shown, ticket, "cup", at)
 		return reason(err)
 	}
@@ -157,7 +157,7 @@ func TestATokenWithAStartCanMove(t *testing.T) {
 	if _, err := v.Check(shown, watchCup, now.Add(-time.Hour)); reason(err) != signal.Unauthorized || !strings.Contains(err.Error(), "not valid yet") {
 		t.Errorf("before its start: %v", err)
 	}
-	ticket := testkit.Must(token.SignTicket(v.Ring, token.Ticket{Broadcast: "cup", Edge: "edge-1", Holder: testkit.Must(v.Check(shown, watchCup, now))}, token.Ticket{}, now))
+	ticket := testkit.Must(token.Verifier{Ring: v.Ring}.SignTicket(token.Ticket{Broadcast: "cup", Edge: "edge-1", Holder: testkit.Must(v.Check(shown, watchCup, now))}, token.Ticket{}, now))
 	for _, later := range []time.Duration{0, time.Hour} {
 		if _, _, err := v.CheckViewer(shown, v.ReadTicket(ticket, "cup", now.Add(later)), "cup", now.Add(later)); err != nil {
 			t.Errorf("a move after %v: %v", later, err)
