@@ -128,6 +128,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Counting the audience](audience.md)
 - [Who sends a webhook](webhooks.md)
 - [Revoking through the admin API](fleet-revocations.md)
+- [One package of mergeable records, and a directory for it](replica.md)
 
 ## The gateway, the packager and the player
 

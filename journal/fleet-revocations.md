@@ -25,7 +25,7 @@ If that voter, and one that had missed a change, started while the third was dow
 | **Trust no disk until its process has caught up** | Chosen. If one voter is dead and another restarts, doors that start must wait until the dead one runs again. An empty disk will do for it |
 
 Only the check of a token waits. An edge that has not caught up still takes viewers from doors that have, so a restart during the loss of the voters costs no seats.
-A fleet in which no node has `--state-dir` can have confirmed nothing, so it never waits, and behaves as before.
+A fleet in which most voters are known to have no directory can have confirmed nothing, so it does not wait.
 
 ## A wrong guess
 
@@ -44,9 +44,35 @@ Now a fetch carries the caller's name and a digest of its list. A caller that ha
 | Every voter waits after every start | Not built. A lone node's restart would cost its viewers 3 s more |
 | **A voter that finds no file waits 3 s, unless a majority has caught up** | Chosen. Only a new fleet pays, once |
 
+## Leases
+
+With a directory by default, every fleet may have revocations, so not knowing can no longer pass for an empty list. A node accepts tokens only once it has read a quorum, and new holders only for a day after its last such reading.
+Failovers and reconnecting senders are exempt, or a fleet without a majority would lose its event a day later. A sender shows that by a session's ID, or by having been admitted at that door, since stock encoders state nothing.
+
+The 3 s for which voters collect then came to every lone node, and a stock encoder that started with it was refused. A node that lacks no voter now holds such a request until it knows.
+
+## A start without every voter
+
+One dead machine kept all doors shut after a power cut. If W of N disks confirm a change, N - W + 2 of them have it on two, of which one may be old. With three voters that is all three.
+
+| Option | Verdict |
+|---|---|
+| Start from two of three voters | Wrong if one missed the change and the other has an old disk |
+| Count any four disks that have the list | They need not overlap the three that confirmed |
+| Confirm at all nodes but two | A large fleet always has more than two away |
+| One record that names the two other keepers | A reader with an old record trusts disks that later changes no longer reach |
+| **Sets of five that never change, each with a stage** | Chosen. A set is trusted only once its majority has everything, and changes need it until its majority knows that it is retired |
+
+Five voters need no set. I meant to give a lone voter four others as well. But if those are retired together, either nobody can be revoked, or the voter goes on alone, and the four may later start without it on their old list.
+So a set exists only where the voters alone are its majority. Its price is that nothing can be revoked while one voter and both other keepers are down.
+In return, any three keepers that have caught up also let a door start, where it took two of the three voters.
+
+With 12 processes, one voter of three missing and 71 viewers, video was back a median of 3.7 s after the last node started, and 5.1 s at worst. Before, it had not come back after 150 s.
+
 ## Limits that I accepted
 
-- A change is lost only if every node has lost it. If the only nodes that have it are away, or every voter starts from an old backup, doors admit the holder until such a node calls a voter.
-- A running node that is cut off goes on with the list that it has. Stopping it would break the promises to every other viewer. The reply names the nodes that were not reached.
+- A change is lost only if every node has lost it. If the only nodes that have it are away, or two keepers start from old backups, doors admit the holder until such a node calls a voter.
+- A running node that is cut off goes on with the list that it has, for a day. The reply names the nodes that were not reached.
 - An undone revocation keeps its entry, since a node that was down would otherwise bring it back.
 - Each change rewrites the file. That is simple and atomic, and changes are rare.
+- Release 0.7.1 confirms a change at the voters alone, so a fleet has no set while it has such a node.

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/node"
 	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
@@ -141,7 +142,7 @@ func theOtherKeepersAreReplaced(w *world) {
 // aCutOffDoorsLeaseEnds has a door that is cut off warn, and then refuse all but a viewer who fails over and a sender that reconnects.
 func aCutOffDoorsLeaseEnds(w *world) {
 	const lease = 96 * time.Second
-	w.startWithDisks(0, 2, func(l *layout) { l.revocationLease = lease })
+	w.startWithDisks(0, 2, func(l *layout) { l.revocations.Lease = lease })
 	far, client := w.edges[0], httpClient(w.newClient(simnet.Path{Delay: time.Millisecond}))
 	offer := func(holder string, action token.Action, path, body string) (header http.Header, detail string) {
 		request := must(http.NewRequestWithContext(context.Background(), http.MethodPost, w.door(far)+path, strings.NewReader(body)))
@@ -154,7 +155,7 @@ func aCutOffDoorsLeaseEnds(w *world) {
 		return response.Header, fmt.Sprint(response.StatusCode, " ", string(text[:size]))
 	}
 	formats := []dial.Format{{Name: "VP8", PayloadType: 96}}
-	viewer, stranger := dial.NewLocal(identity()).Offer([]dial.Line{{Formats: formats}}), dial.NewLocal(identity()).Offer([]dial.Line{{Formats: formats}})
+	viewer, stranger := dial.NewLocal(identity()).Offer([]dial.Line{{Formats: formats}}), dial.NewLocal(must(transport.NewIdentity())).Offer([]dial.Line{{Formats: formats}})
 	sender := strings.ReplaceAll(viewer, "a=recvonly", "a=sendonly")
 	seated, _ := offer("bob", token.Watch, "/whep/cup/game", viewer)
 	sent, _ := offer("sam", token.Publish, "/whip/cup/second", sender)

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/protocol"
+	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/node"
 	"spillway.example/spillway/internal/ops/launch"
@@ -41,7 +42,7 @@ type layout struct {
 	feedback               time.Duration // between a viewer's reports
 	viewerPath             simnet.Path
 	protocol               protocol.Range // that all nodes start with; this release's if zero
-	revocationLease        time.Duration  // a day if zero
+	revocations            revocation.Shortcuts
 	noMigration            bool
 	https                  bool
 	thinning               float64 // as in simnet.Network
@@ -132,7 +133,7 @@ func (w *world) boot(s *server) {
 	path.Delay = cmp.Or(path.Delay, 500*time.Microsecond)
 	s.machine, s.down, s.counted = w.network.Add(s.addr, path, costs), false, simnet.Usage{}
 	machine := node.Machine{Host: host.Host{Simulated: s.machine}, Gossip: must(s.machine.Gossip(gossipPort))}
-	machine.Revocations.Lease = w.layout.revocationLease
+	machine.Revocations = w.layout.revocations
 	machine.Protocol = cmp.Or(s.protocol, w.layout.protocol)
 	if machine.AlwaysSelective = w.selective; w.randomElections {
 		machine.Election = election.RandomTiming(w.random)

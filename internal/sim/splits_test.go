@@ -198,6 +198,7 @@ func splitDrainSameTicks(w *world) {
 	w.startForSplitDrain()
 	far := []*server{w.origins[1], w.edges[1]}
 	w.divide(far)
+	w.layout.revocations.CaughtUp = true // or nodes that start there would take no token
 	offset := oneOf(w, -600*time.Millisecond, 600*time.Millisecond)
 	for _, s := range far {
 		s.clockOffset = offset

@@ -2,7 +2,7 @@
 
 Ids: what remains of state-4 and state-5 of f187c207; claim-4 of 4aca3fe0
 
-State: partly fixed
+State: fixed
 
 Found by: a test, written with the fix of [absent members](absent-members-unknown.md)
 
@@ -13,8 +13,9 @@ The reverse also holds: a node without `--state-dir` that has met no other since
 
 **Fix.** Each voter keeps a `Roll` of the members on disk, and names those that gossip has forgotten in its reply to a change. A drain strikes a node off. A model tester of this fix found drained nodes named after the whole fleet had stopped together, so a voter also writes the roll as it stops. Putting the roll into gossip's `Missed` was rejected: after a restart with fewer nodes, ends of streams and look-ups would have waited for the missing ones.
 
-**Cost.** `revoke` names a node that died without a drain for a week, where it was an hour.
+**Second fix.** A node that has not caught up accepts no token, whether or not it knows of a state directory. One that has admits new holders only [under a lease](../fleet-revocations.md#leases) of a day.
+Reading a keeper is what puts a node on that one's roll, and on its disk, so no node accepts a token before a quorum can name it. The roll keeps it for a week.
 
-**What remains.** A node that is cut off for over a week, or in the second after it joined, is still forgotten. A node without a disk or a peer still accepts every token. It could refuse all, but then no node of a fleet without revocations could start during a split.
+**Cost.** `revoke` names a node that died without a drain for a week. No node whose voters are missing takes a token after its start, even in a fleet that has never revoked anybody.
 
-**Tests.** The schedule `revocations-forgotten-node`, which was an expected failure, and `TestTheRollKeepsALostNodeForAWeekAndNoDrainedOne`. `TestKnownIssues/a-node-without-a-disk-starts-cut-off` shows the node without a disk or a peer. `TestTheRollKeepsANodeThatIsCutOffForOverAWeek` is expected to fail too.
+**Tests.** The schedules `revocations-forgotten-node`, `revocations-lone-start` and `revocations-lease`, and `TestANodeThatIsCutOffRefusesNewHoldersLongBeforeTheRollForgetsIt`.

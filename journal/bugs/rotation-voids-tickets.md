@@ -1,6 +1,6 @@
 # The last step of a rotation voids the tickets of seated viewers
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester of the tools (tools-6)
 
@@ -8,11 +8,18 @@ Found by: a model tester of the tools (tools-6)
 
 **Cause.** A ticket is signed at admission, and `ReadTicket` drops one whose secret has gone.
 
-**Fix.** A process keeps the ticket key of a removed secret for a ticket's life. A ticket that only such a key verifies opens the failover seats, and vouches for no token.
+**First fix.** A process kept the ticket key of a removed secret for a ticket's life. A door that restarted had lost it, and until then a leaked secret could forge tickets.
 
-**Cost.** Whoever has a leaked secret can forge such a ticket until the doors restart, which the manual asks for after a leak. It takes a good token as well, unless the door is public.
+| Option | Verdict |
+|---|---|
+| Store the removed key | The leak would outlast the restart too |
+| Clients renew their tickets during a rotation | It needs a new signal in the media, every viewer makes a request within the operator's step, and no older client benefits |
+| Each door signs with an Ed25519 key of its own | It adds a signature to every join, and is no safer: whoever can call nodes with a valid secret could add a key |
+| **A seal under a random key that only nodes' memories hold** | Chosen. It costs one HMAC, and needs nothing of clients |
 
-**Open.** A door that has restarted since step 3 does not have the key. Storing it would let the leak outlast that restart.
-The whole fix is for clients to renew their tickets during a rotation, which needs a new signal in the media. There was no time for that.
+**Fix.** A ticket has a seal in its header, which older doors ignore. If no secret in force verifies the ticket, the seal counts, and the ticket vouches for no token. The removed secret itself opens nothing.
+The keys are a [replica](../replica.md) without a file. Nodes exchange them as they start, whenever a secret changes, and every ten minutes.
 
-**Test.** `TestAViewerKeepsItsFailoverSeatThroughARotation` and `TestATicketOfARemovedSecretCountsForADayAndVouchesForNoToken`. `TestAViewerKeepsItsFailoverSeatAtADoorThatStartsAfterARotation` is expected to fail.
+**Limits.** Somebody who called the nodes' link port with the leaked secret, before its removal, has the keys of that time. Tickets from doors of 0.7.1 have no seal, so finish an upgrade before a rotation.
+
+**Tests.** `TestAViewerKeepsItsFailoverSeatAtADoorThatStartsAfterARotation`, which was an expected failure, the tests beside it, and `TestATicketOutlastsItsSecretWhichThenOpensNothing`.

@@ -2,7 +2,7 @@
 
 Ids: desk-1 of bee984ae
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester of the operator's tools
 
@@ -12,6 +12,6 @@ Found by: a model tester of the operator's tools
 
 **Fix.** The step now uses `XDG_CONFIG_HOME`, which 0.7.0 ignores. The changelog says to add the first state directory afterwards.
 
-**What remains.** An operator who adds it during the upgrade still closes the old doors. A new node could hide its directory from them, but an old door would then not follow the revocations that it confirms.
+**What remained.** An operator who added it during that upgrade still closed the old doors. Release 0.8.0 shares a fleet only with 0.7.1, whose doors go on serving when other nodes get their first directories.
 
 **Test.** There is none, since the fault is in the released program.

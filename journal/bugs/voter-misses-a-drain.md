@@ -2,7 +2,7 @@
 
 Ids: desk-8 of bee984ae
 
-State: open
+State: fixed
 
 Found by: a model tester of the operator's tools
 
@@ -10,7 +10,7 @@ Found by: a model tester of the operator's tools
 
 **Cause.** A voter strikes a node off [its roll](forgotten-node-not-named.md) only when it sees the drain itself.
 
-**Why it stays.** Gossip could pass drains on. But neither gossip's absences nor the roll say which run of a name they mean, so old word of a drain could strike off a node that has since restarted and been cut off.
-`revoke` would then be silent about a node that accepts the token, which is worse. A whole fix needs each run's identity in both. That was not built.
+**Fix.** The roll is a [replica](../replica.md), which the keepers read from each other. A node that drains tells them so itself, with the number of its run.
+So old word of a drain cannot strike off a node that has since restarted, which was why gossip could not pass drains on. A run whose clock is behind learns that from a keeper's reply, and takes a higher number.
 
-**Test.** `TestKnownIssues/a-voter-misses-a-drain`.
+**Tests.** The schedule `revocations-missed-drain`, which was an expected failure, and `TestWordOfADrainDoesNotStrikeOffALaterProcess`.
