@@ -1,6 +1,6 @@
 # A rolling restart after a rotation drops our own clients
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester of the tools (tools-7)
 
