@@ -67,8 +67,11 @@ func (r Roll) enrol(q query) (run int64) {
 	}
 	r.Merge(presence{Name: name, Run: run, Left: q.Drained, Seen: now.Truncate(rollPrecision).Unix()})
 	if r.Durable() && !q.Drained && (!known || old.Left) {
-		saved := make(chan error, 1) // Problem tells of a failure
-		go func() { saved <- r.Save() }()
+		saved := make(chan struct{})
+		go func() {
+			defer close(saved)
+			_ = r.Save() // Problem tells of a failure
+		}()
 		select {
 		case <-saved:
 		case <-time.After(enrolWithin):
