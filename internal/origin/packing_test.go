@@ -17,6 +17,8 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec"
+	"spillway.example/spillway/internal/media/codec/h264"
+	"spillway.example/spillway/internal/media/codec/h264/slicedata"
 	"spillway.example/spillway/lab/synth"
 )
 
@@ -324,6 +326,7 @@ func FuzzOneBadPacket(f *testing.F) {
 	f.Add(uint8(4), int16(0), int32(0), false, cut([]byte{0x68, 0x50}, []byte{0x41, 0x80})[0])
 	f.Add(uint8(4), int16(0), int32(0), true, cut([]byte{0x68, 0xcb, 0x83, 0xcb, 0x20}, []byte{0x41, 0x80})[0])
 	f.Add(uint8(4), int16(0), int32(0), false, cut([]byte{0x68, 0xcb, 0x83, 0xcb, 0x20}, []byte{0x41, 0x80})[0])
+	f.Add(uint8(1), int16(0), int32(0), true, []byte("'000\xd9 A\x050\x00\x00\x01%000"))
 	f.Fuzz(func(t *testing.T, place uint8, renumber int16, restamp int32, setsOnce bool, payload []byte) {
 		c := newCamera(t, 1, 300)
 		c.setsOnce, c.offered.Video.Feedback = setsOnce, 0
@@ -345,9 +348,11 @@ func FuzzOneBadPacket(f *testing.F) {
 				t.Fatalf("a frame is passed over in %v", c.delivered)
 			}
 		}
-		// If that packet may have changed a set which the camera never sends again, nothing after it is safe to show.
+		// If that packet may have changed a set which the camera never sends again, nothing after it is safe to show,
+		// unless the later pictures disprove the change. They cannot if they read either way, or a wrong number looks like a loss.
 		stream, _ := avc.Unpack(nil, [][]byte{payload})
-		if setsOnce && avc.HasPicture(payload) && pictureSetStart.Match(stream) && slices.Max(c.delivered) <= victim+maxRenumber {
+		if setsOnce && avc.HasPicture(payload) && pictureSetStart.Match(stream) && slices.Max(c.delivered) <= victim+maxRenumber &&
+			(renumber != 0 || c.readsWithTheSetsOf(stream)) {
 			return
 		}
 		c.wantOwnSets()
@@ -358,6 +363,14 @@ func FuzzOneBadPacket(f *testing.F) {
 			t.Fatalf("the last keyframe has the sets of %d lines", height)
 		}
 	})
+}
+
+// readsWithTheSetsOf reports whether the camera's last keyframe is still whole after the parameter sets in an Annex B stream.
+func (c *camera) readsWithTheSetsOf(stream []byte) bool {
+	sps, pps := c.video.ParameterSets()
+	proof := h264.NewRecutter(append([][]byte{sps, pps}, bytes.Split(stream, startCode)...)).NewProof()
+	proof.Extend(avc.Pack(c.pictures[len(c.pictures)-group], media.MaxPayload)).Read(new(slicedata.Parser))
+	return proof.Verdict() == h264.Whole
 }
 
 var pictureSetStart = regexp.MustCompile(`\x00\x00\x01[\x08\x28\x48\x68]`)

@@ -90,14 +90,25 @@ func (p *prover) extend(payloads [][]byte) *h264.Proof {
 		p.current, p.taken = p.recutter.NewProof(), 0
 	}
 	if reading := p.current.Extend(payloads); reading != nil {
-		bytes := 0
-		for _, payload := range payloads[p.taken:] {
-			bytes += len(payload)
-		}
-		p.reader.read(p.slot, reading, bytes)
+		p.read(reading, payloads[p.taken:])
 	}
 	p.taken = len(payloads)
 	return p.current
+}
+
+func (p *prover) read(reading *h264.Reading, payloads [][]byte) {
+	bytes := 0
+	for _, payload := range payloads {
+		bytes += len(payload)
+	}
+	p.reader.read(p.slot, reading, bytes)
+}
+
+// appeal reads the picture that the recutter has just had, if that may show which parameter sets are the sender's.
+func (p *prover) appeal(payloads [][]byte) {
+	for _, reading := range p.recutter.Appeal(payloads) {
+		p.read(reading, payloads)
+	}
 }
 
 // take returns the proof of a frame that the assembler has delivered, or nil if its marker is proof enough.

@@ -22,13 +22,50 @@ func TestNoPictureGoesOutWithThePPSOfADroppedFrame(t *testing.T) {
 				c.send(at, true, cut(units...)...)
 				c.wait()
 			}
-			if c.wantOwnSets(); setsOnce {
-				c.wantAllBut(victim, 4*group)
-			} else {
-				c.wantAllBut(victim, 2*group)
-			}
+			c.wantOwnSets()
+			c.wantAllBut(victim, 2*group)
 		}
 	}
+}
+
+// A PPS with another quantiser leaves every slice readable. A sender that meant it and one that did not then send the very same
+// packets, and their pictures differ. So neither PPS may be used.
+func TestNoPictureGoesOutWhileItReadsWithEitherPPS(t *testing.T) {
+	c := newCamera(t, 1, 300)
+	c.setsOnce = true
+	const victim = group + 4
+	for n := range 4 * group {
+		units, at := c.shoot()
+		if _, pps := c.video.ParameterSets(); n == victim {
+			other := slices.Clone(pps)
+			other[3] ^= 0x40 // pic_init_qp_minus26 goes from 8 to 9
+			units = [][]byte{other, units[len(units)-1][:100]}
+		}
+		c.send(at, true, cut(units...)...)
+		c.wait()
+	}
+	c.wantAllBut(victim, 4*group)
+}
+
+// The lost packets may have held new sets, with which the later pictures read as they do with the old.
+func TestTheOldPPSDoesNotReturnAfterALoss(t *testing.T) {
+	c := newCamera(t, 1, 300)
+	c.setsOnce, c.offered.Video.Feedback = true, 0
+	c.sender.expect(c.offered.Video)
+	const victim = 2*group - 1
+	for n := range 5 * group {
+		units, at := c.shoot()
+		if n == victim {
+			units = [][]byte{setsFor(180)[1], units[len(units)-1][:1]}
+		}
+		if n == victim+1 {
+			c.packets(at, true, cut(units...)...)
+		} else {
+			c.send(at, true, cut(units...)...)
+		}
+		c.wait()
+	}
+	c.wantAllBut(victim, 5*group)
 }
 
 // strayAt is the frame that sendAStraySPS replaces.
@@ -88,8 +125,10 @@ func TestNoPictureGoesOutWithTheSPSOfAFalseKeyframe(t *testing.T) {
 			if c.sendAFalseKeyframe(victim); slices.Contains(c.heights, 360) || slices.Contains(c.delivered, -1) {
 				t.Fatalf("after frame %d, the frames %v have the heights %v", victim, c.delivered, c.heights)
 			}
-			if victim >= group+2 && victim < 2*group-3 {
+			if victim < 2*group-1 {
 				c.wantAllBut(victim, 2*group)
+			} else if len(c.delivered) < victim+5*group { // it may pass for the next keyframe's own SPS, and cost that group
+				t.Errorf("after frame %d only the frames %v came", victim, c.delivered)
 			}
 		}
 	}
@@ -125,13 +164,13 @@ func TestTheOldSPSDoesNotReturnAfterADamagedKeyframeThatChangedIt(t *testing.T) 
 
 // See journal/bugs/stray-sps-stops-video.md.
 func TestAStraySPSJustBeforeAKeyframeCostsOneGroup(t *testing.T) {
-	if testkit.ExpectFailure(t, "no picture follows the damaged packet") {
+	if testkit.ExpectFailure(t, "the keyframe after the damaged packet is lost") {
 		return
 	}
 	const victim = 2*group - 1
 	c := newCamera(t, 1, 300)
-	if c.sendAFalseKeyframe(victim); slices.Max(c.delivered) == victim-1 {
-		t.Fatal("no picture follows the damaged packet")
+	if c.sendAFalseKeyframe(victim); !slices.Contains(c.delivered, victim+1) {
+		t.Fatal("the keyframe after the damaged packet is lost")
 	}
 	c.wantOwnSets()
 	c.wantAllBut(victim, 2*group)

@@ -145,7 +145,7 @@ func (t *upTrack) deliverAudio(now mono.Time, c candidate, packet []byte) {
 // enqueue lays out a candidate's frame, and has it wait for its turn.
 func (t *upTrack) enqueue(now mono.Time, c candidate, key bool, payloads [][]byte) {
 	var err error
-	switch c.frame, err = t.recutter.Recut(payloads); {
+	switch c.frame, err = t.recut(payloads); {
 	case err != nil:
 		t.refuse(now, key, c.end, err)
 		t.assembler.Break()
@@ -159,6 +159,14 @@ func (t *upTrack) enqueue(now mono.Time, c candidate, key bool, payloads [][]byt
 		return
 	}
 	c.proof.Cancel()
+}
+
+func (t *upTrack) recut(payloads [][]byte) (*media.Frame, error) {
+	frame, err := t.recutter.Recut(payloads)
+	if t.prover != nil {
+		t.prover.appeal(payloads)
+	}
+	return frame, err
 }
 
 // collect passes on the frames whose slices have been read since the last call.
@@ -258,7 +266,7 @@ func (t *upTrack) skip(now mono.Time, dropped *assemble.Frame) {
 	}
 	if t.recutter.Begin(dropped.Timestamp, dropped.Missing); dropped.Partial {
 		t.recutter.Salvage(dropped.Payloads)
-	} else if frame, _ := t.recutter.Recut(dropped.Payloads); frame != nil {
+	} else if frame, _ := t.recut(dropped.Payloads); frame != nil {
 		t.yield.waiting = now
 	}
 	if dropped.Missing > 0 {

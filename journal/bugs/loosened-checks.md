@@ -62,7 +62,7 @@ A model reviewer listed 26 checks that were weakened between 0f49a61 and f187c20
 | 12 | `queued` needed one admission, and had no bound | Tightened. The audit asks for the declared rate. The lab and the simulation allow only the time that those ahead take at that rate. The declared rate itself stays, since it is what the manual promises | All seeds. The audit's test had no false reason in 21 runs under load; in one, a request timed out |
 | 13 | The audit looks at a gap's first second | Right for a sender that cannot be asked, whose freeze is [a bug with its own test](movers-without-names.md). Restored for any other. A later fault also no longer lengthens the wait for a keyframe | 20 short runs; none has such a freeze |
 | 14 | A paused edge's viewers got 430 ms more | The first limit stands beside it for audio, as [an expected failure](paused-edge-costs-more-audio.md). The allowance applies only to a viewer who migrates from a paused edge, and video's has the same cause | 10 seeds of 10 fail 500 ms |
-| 15 | `FuzzOneBadPacket` skipped a PPS | Restored earlier: it now allows only that no frame follows. That cost had no known issue, and has one now | With `-fuzz`, it found [the same stop for an SPS](stray-sps-stops-video.md) in 8 s |
+| 15 | `FuzzOneBadPacket` skipped a PPS | Restored earlier: it now allows only that no frame follows. That cost had no known issue, and has one now. It has since been tightened again, to a PPS that no later picture can disprove | With `-fuzz`, it found [the same stop for an SPS](stray-sps-stops-video.md) in 8 s |
 | 16 | A schedule lost 13% of its viewers | Restored | 30 seeds pass |
 | 17 | `one-layer-core-slows` became an expected failure | Confirmed: the check is unchanged, and the three seeds had passed by luck. Its first seeds must now pass every other check | 5 seeds of 10 fail, in that way alone |
 | 18 | A lost zone's test passes over one late start | Confirmed: the schedule bounds that start itself. Late starts at that distance are now [an expected failure](join-across-600-ms.md) too | 10 seeds; one has a late start |

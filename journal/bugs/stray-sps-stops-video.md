@@ -13,17 +13,27 @@ A test that put such a packet at every place in a group found worse. With a plau
 An SPS can change only at a keyframe, and `frame_num` starts again there. So the old SPS returns if the next three reference pictures carry the old numbers on, with no packet missing,
 and their numbers and timestamps do not also fit a new start. The video is then back at the next keyframe.
 
-**Dropped on paper.** Going back to the old SPS because later slices parse under it. That does not prove that they were made with it.
+**Dropped on paper at first.** Going back to the old SPS because later slices parse under it. That alone does not prove that they were made with it.
 
-**What remains.** The video still stops, and the session is closed after 10 s, where a real change would look the same:
+**Second fix.** `h264/appeal.go`, for an SPS and a PPS alike. While a refused frame's sets are in doubt, each later picture is read twice, off the shard: with the old sets and with the new.
+A sender's picture is whole under the sender's own sets. So one that is whole under the old and not under the new shows that the new ones were noise, and the old ones return. The video is back at the next keyframe.
+The sender might still have meant a third set, which was damaged into the new one. But the same damage could have hit the unit's header, and no origin notices that. So this adds no new way to be wrong.
+Taking the new sets when only they fit was left out, because it would add one: they may be a damaged form of the real ones.
 
-- a keyframe or a loss comes before the third picture;
-- the bad packet is within two pictures of a zero of `frame_num`;
-- it changes a PPS too, which a sender may do at any picture.
+**Wrong guess.** Only the pictures that `Recut` refused were read at first. Those after a keyframe that is disowned later are not refused, so the video came back one group late.
+
+**What remains.**
+
+| Case | Effect | Why |
+|---|---|---|
+| The pictures read with both sets, as with another quantiser or cropping, and `frame_num` does not decide | The video stops, and the session is closed after 10 s with "publish again" | No fix exists. A sender that meant the change and one that did not send the same bytes, and their pictures differ |
+| Packets are lost before a picture has decided, or the bad packet also has a wrong number | The same | The lost packets may have held a third set |
+| A stray SPS comes just before a keyframe | That keyframe's group is lost | It passes for the keyframe's own. Saving the group would mean holding its packets until it has been read twice |
 
 **Cost.** An encoder that really changes its SPS alone, in a keyframe that is damaged, and never repeats it, now loses its session. One that sent its PPS with it already did.
 
 **Tests.** `TestAStraySPSCostsOneGroupIfSetsAreSentOnce` and `TestNoPictureGoesOutWithTheSPSOfAFalseKeyframe` were seen to fail. `TestTheOldSPSDoesNotReturnAfterADamagedKeyframeThatChangedIt` holds the other history.
-`TestAStraySPSJustBeforeAKeyframeCostsOneGroup` is expected to fail. `FuzzOneBadPacket` does not excuse what remains for an SPS, so a run with `-fuzz` can still fail on it.
+Without the second fix, `TestNoPictureGoesOutWithThePPSOfADroppedFrame` and `TestNoPictureGoesOutWithTheSPSOfAFalseKeyframe` fail. `TestNoPictureGoesOutWhileItReadsWithEitherPPS` and `TestTheOldPPSDoesNotReturnAfterALoss` hold the first two rows.
+`TestAStraySPSJustBeforeAKeyframeCostsOneGroup` is expected to fail, by the third. `FuzzOneBadPacket` excuses a PPS only by the first two rows, and never an SPS. With `-fuzz` it found an SPS with a wrong number in 65 s.
 
 **Review.** A model reviewer who did not write the change read the changed tests. `TestAStraySPSCostsOneGroupIfSetsAreSentOnce` has its old input and final checks, and must now pass. The expected failure is a new case, which f187c207 did not test.

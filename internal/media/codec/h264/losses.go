@@ -43,7 +43,7 @@ func (r *Recutter) Begin(timestamp uint32, missing int) {
 			l.gap.before = l.latest
 		}
 		l.gap.missing += missing
-		r.replacement.testing = false
+		r.replacement.testing, r.appeal.open = false, false
 	}
 	l.now = timestamp
 }
@@ -92,6 +92,7 @@ func isLaterFragment(payload []byte) bool {
 // keep takes the parameter sets of a frame, whatever becomes of its picture, and returns its frame_num if that can be read.
 // The first units were carried over. One bad packet may look like a set, so an SPS is taken only with a keyframe, or for want of any other.
 func (r *Recutter) keep(units [][]byte, carried int) (number uint32, known bool) {
+	r.prepareAppeal(units)
 	l, leading := &r.losses, leadingSlice(units)
 	hasSequence := slices.ContainsFunc(units, func(unit []byte) bool { return unit[0]&typeMask == typeSPS })
 	if leading < 0 {

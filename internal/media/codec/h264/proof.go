@@ -44,6 +44,7 @@ type Reading struct {
 
 // NewProof begins the proof of the next frame. It must come before that frame's Recut.
 func (r *Recutter) NewProof() *Proof {
+	r.settleAppeal()
 	p := &Proof{sets: r.sets}
 	p.absorb(split(nil, r.carried))
 	return p

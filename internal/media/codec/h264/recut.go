@@ -34,6 +34,7 @@ type Recutter struct {
 	announced idSet // the picture sets that last led a frame
 
 	replacement replacement
+	appeal      appeal
 
 	carried   []byte // units that came without a picture, in Annex B form. They join the next
 	doubted   bool   // something has come with a timestamp of its own and no picture, and may have taken the place of one
@@ -75,6 +76,7 @@ func (r *Recutter) UnusualPixels() string {
 
 // Recut lays a frame out afresh.
 func (r *Recutter) Recut(payloads [][]byte) (frame *media.Frame, err error) {
+	r.settleAppeal()
 	carried, doubted := r.carried, r.doubted
 	r.carried, r.doubted = nil, false
 	r.buffer, err = unpack(append(r.buffer[:0], carried...), payloads)
