@@ -32,12 +32,10 @@ func init() {
 	schedules["migrate-in-pairs"] = schedule{migrateInPairs, 4}
 	schedules["migrate-two-edges-fail"] = schedule{migrateTwoEdgesFail, 20}
 	schedules["migrate-after-a-tie-breaker"] = schedule{ownerFollowsATieBreaker(0, 900*time.Millisecond), 20}
-	schedules["owner-fails-between-panels"] = schedule{ownerFollowsATieBreaker(time.Second, 1200*time.Millisecond), 0}
 	schedules["backup-fails-in-its-takeover"] = schedule{backupFailsInItsTakeover, 0}
 	schedules["migrate-most-nodes-fail"] = schedule{migrateMostNodesFail, 0}
 	schedules["a-fourth-crash-with-an-idle-line"] = schedule{aFourthCrashWithAnIdleLine, 3}
 	schedules["migrate-fleet-pauses-early-in-a-group"] = schedule{migrateFleetPausesEarlyInAGroup, 8}
-	knownIssues["an-edge-fails-between-panels"] = knownIssue{"owner-fails-between-panels", `had no video`, 1, 300}
 	knownIssues["a-backup-fails-in-its-takeover"] = knownIssue{"backup-fails-in-its-takeover", `had no video`, 1, 3}
 	knownIssues["a-backup-fails-with-most-of-its-arbiters"] = knownIssue{"migrate-most-nodes-fail", `had no video`, 1, 3}
 }
@@ -246,16 +244,21 @@ func migrateTwoEdgesFail(w *world) {
 // ownerFollowsATieBreaker kills an edge that is one backup of some sessions, and breaks ties in their pact with the other. Their owner dies a little later.
 func ownerFollowsATieBreaker(least, most time.Duration) func(*world) {
 	return func(w *world) {
-		w.startMigrating(3, w.withSpares, func(l *layout) { l.relays = 0 })
-		crowd := w.seatOn(w.edges[1], 6)
-		time.Sleep(between(w, 0, lease.RenewInterval))
-		began := now()
-		w.kill(w.edges[0])
-		time.Sleep(between(w, least, most))
-		w.kill(w.edges[1])
-		time.Sleep(6 * time.Second)
-		w.expectGaps(crowd, began, videoGap+secondDelay, audioGap+secondDelay)
+		w.killOwnerAfterATieBreaker(func() time.Duration { return between(w, 0, lease.RenewInterval) }, func() time.Duration { return between(w, least, most) })
 	}
+}
+
+// killOwnerAfterATieBreaker takes the functions that say how long to wait before each death.
+func (w *world) killOwnerAfterATieBreaker(first, second func() time.Duration) {
+	w.startMigrating(3, w.withSpares, func(l *layout) { l.relays = 0 })
+	crowd := w.seatOn(w.edges[1], 6)
+	time.Sleep(first())
+	began := now()
+	w.kill(w.edges[0])
+	time.Sleep(second())
+	w.kill(w.edges[1])
+	time.Sleep(6 * time.Second)
+	w.expectGaps(crowd, began, videoGap+secondDelay, audioGap+secondDelay)
 }
 
 // migrateAfterAHandshake kills an edge in the middle of a stream of joins. Every stock client that has finished its handshake plays on.

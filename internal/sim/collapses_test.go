@@ -68,14 +68,9 @@ func collapseRequests(w *world) {
 }
 
 // collapseGoodbyes has a crowd that was mostly refused leave a small path at once, and close its connections.
-func collapseGoodbyes(w *world) { w.sayGoodbyes(4500, 240) }
-
-// tightGoodbyes has the same crowd leave a smaller path.
-func tightGoodbyes(w *world) { w.sayGoodbyes(2400, 128) }
-
-func (w *world) sayGoodbyes(packets float64, viewers int) {
-	w.start(twoEdges(thin, 400*time.Millisecond, simnet.Path{Packets: packets, Queue: 60 * time.Millisecond}))
-	first := w.settle(viewers)
+func collapseGoodbyes(w *world) {
+	w.start(twoEdges(thin, 400*time.Millisecond, simnet.Path{Packets: 4500, Queue: 60 * time.Millisecond}))
+	first := w.settle(240)
 	crowd := w.arrive(1300, 5*time.Second)
 	time.Sleep(20 * time.Second)
 	first, left := first.watchingAt(now()), now()

@@ -93,23 +93,26 @@ func doorWakes(w *world) {
 // evenOut restarts an edge beside those that took its viewers.
 func evenOut(scarce ...resource) func(*world) {
 	return func(w *world) {
-		first := w.seat(w.startSmall(oneOf(w, scarce...), 2), 0.7)
-		restart := w.kill(oneOf(w, w.edges...))
-		time.Sleep(8 * time.Second)
-		restart()
-		w.await(first, 10*time.Second, "no picture 10 s after the edge is back")
-		time.Sleep(freeze)
-		began := now()
-		w.awaitTopLayer(first, 55*time.Second)
-		w.keepPicture(first, since(began), w.toleratedGap())
-		w.expect(first, 0.01, "a gap over 500 ms in being handed over", func(v *watcher) bool {
-			if !v.movedIn(since(began)) {
-				return false
-			}
-			moved := v.sessions[len(v.sessions)-1].granted
-			return v.longestGap(span{moved, moved + groupLength}).length() > 500*time.Millisecond
-		})
+		w.restartBeside(w.seat(w.startSmall(oneOf(w, scarce...), 2), 0.7))
 	}
+}
+
+func (w *world) restartBeside(first audience) {
+	restart := w.kill(oneOf(w, w.edges...))
+	time.Sleep(8 * time.Second)
+	restart()
+	w.await(first, 10*time.Second, "no picture 10 s after the edge is back")
+	time.Sleep(freeze)
+	began := now()
+	w.awaitTopLayer(first, 55*time.Second)
+	w.keepPicture(first, since(began), w.toleratedGap())
+	w.expect(first, 0.01, "a gap over 500 ms in being handed over", func(v *watcher) bool {
+		if !v.movedIn(since(began)) {
+			return false
+		}
+		moved := v.sessions[len(v.sessions)-1].granted
+		return v.longestGap(span{moved, moved + groupLength}).length() > 500*time.Millisecond
+	})
 }
 
 // treeFails takes away an origin or a relay, or drains any node. No viewer of another edge moves for that.

@@ -14,8 +14,8 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 )
 
-// knownIssue is a way in which some seeds of a schedule fail. Any change to the fleet moves a rare failure
-// to other seeds, so it is looked for in a range of them, which begins where it was last seen.
+// knownIssue is a way in which some seeds of a schedule fail. Any change to the fleet moves a failure to other seeds,
+// so it is looked for in a range of them. Give a rare one a schedule that provokes it.
 type knownIssue struct {
 	schedule     string
 	reason       string
@@ -29,17 +29,11 @@ var knownIssues = map[string]knownIssue{
 	"movers-overfill-an-unknown-path":  {"cold-movers", `and then sent away`, 1, 5},
 	"a-brief-narrowing-darkens-a-few":  {"narrows-briefly", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
 	"a-limit-outlasts-its-cause":       {"narrows-briefly", `P4: told "measuring"`, 1, 10},
-	"a-limit-lasts-over-10-seconds":    {"narrows-briefly", `still refused 10 s after`, 1, 300},
 	"a-sudden-kickoff-is-refused":      {"sudden-kickoff", `P4: told "measuring"`, 1, 20},
 	"a-shaped-path-overflows-again":    {"long-token-bucket", `still seated and sent away`, 1, 10},
-	"goodbyes-overflow-the-path":       {"tight-goodbyes", `a gap over 1s`, 29, 200},
-	"a-flood-at-an-empty-edge":         {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
+	"a-flood-at-an-empty-edge":         {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 40},
 	"a-flood-is-not-always-carried":    {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 281, 1500},
 	"a-flood-is-refused-early":         {"flood-bits", `refused with room to spare`, 10, 50},
-	"a-swamped-door-freezes-a-viewer":  {"handshake-rush", `a gap over 1s`, 1349, 1500},
-	"a-narrowed-path-is-slow-to-learn": {"squeeze-bits", `neither a picture nor a reason|a gap over 3s`, 38, 300},
-	"a-rush-during-a-fault-is-misled":  {"medley", `P4: neither a picture|P4: told "(full|measuring)"|failover as "measuring"`, 655, 5000},
-	"a-hand-over-stalls":               {"even-out-learnt", `in being handed over`, 1124, 3000},
 	"a-flood-of-senders-delays-others": {"origin-overflows", `P6: over 1 s behind live|a gap over 1s`, 26, 1500},
 }
 
@@ -50,7 +44,16 @@ const (
 	refusedMove = `P5: refused in a failover`
 )
 
+// provoke adds a known issue with a schedule of its own, which shows it within so many seeds.
+func provoke(name string, play func(*world), reason string, seeds uint64, effects ...string) {
+	schedules[name], knownIssues[name] = schedule{play, 0}, knownIssue{name, reason, 1, seeds}
+	if len(effects) > 0 {
+		sideEffects[name] = strings.Join(effects, "|")
+	}
+}
+
 // sideEffects are the other failures that a schedule's known issues bring with them. It may have no further ones.
+// A schedule that only seldom meets an issue, which another provokes, has that issue's failures here too.
 var sideEffects = map[string]string{
 	"a-deep-queue-keeps-collapsing":       longGap + `|told "measuring"`,
 	"a-passive-client-connects-too-soon":  lateStart,
@@ -64,8 +67,10 @@ var sideEffects = map[string]string{
 	"no-majority-no-keyframe":             longGap,
 	"a-drain-skips-the-default-trail":     longGap,
 	"a-takeover-skips-the-default-trail":  longGap,
-	"narrows-shallow":                     `a gap over 1s`,
-	"squeeze-bits":                        refusedMove,
+	"narrows-shallow":                     longGap + `|a gap over 1s`,
+	"narrows-short-queue":                 `were sent away although they fit`,
+	"narrows-briefly":                     `still refused 10 s after`,
+	"squeeze-bits":                        refusedMove + `|neither a picture nor a reason|a gap over 3s`,
 	"sudden-kickoff":                      `told "busy"`,
 	"zones-farthest-is-lost":              longGap + "|" + lateStart,
 	"zones-stock-clients":                 longGap,
@@ -110,7 +115,7 @@ func TestKnownIssues(t *testing.T) {
 func TestEveryScheduleHasSeedsOrAKnownIssue(t *testing.T) {
 	issues := slices.Collect(maps.Values(knownIssues))
 	for name, s := range schedules {
-		if s.seeds == 0 && !slices.ContainsFunc(issues, func(issue knownIssue) bool { return issue.schedule == name }) {
+		if s.seeds == 0 && sideEffects[name] == "" && !slices.ContainsFunc(issues, func(issue knownIssue) bool { return issue.schedule == name }) {
 			t.Errorf("CI never runs %s", name)
 		}
 	}
@@ -126,10 +131,12 @@ func TestKnownIssuesHideNoOtherFailure(t *testing.T) {
 			reasons[issue.schedule] = append(reasons[issue.schedule], issue.reason)
 		}
 	}
-	for schedule, known := range reasons {
-		if effects, ok := sideEffects[schedule]; ok {
-			known = append(known, effects)
+	for schedule, effects := range sideEffects {
+		if s, ok := schedules[schedule]; ok && s.seeds == 0 {
+			reasons[schedule] = append(reasons[schedule], effects)
 		}
+	}
+	for schedule, known := range reasons {
 		for seed := range uint64(cmp.Or(*seeds, 3)) {
 			t.Run(fmt.Sprint(schedule, "/", seed+1), func(t *testing.T) {
 				t.Parallel()

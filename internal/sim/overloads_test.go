@@ -59,8 +59,12 @@ func handshakeRush(w *world) {
 	l.https, l.costs = true, measured
 	l.costs.TLS *= time.Duration(oneOf(w, 1, 3)) // ECDSA or RSA
 	w.start(l)
-	first, began := w.seat(capacity, between(w, 0.3, 0.7)), now()
-	crowd := w.arrive(oneOf(w, 2, 2, 10)*statedConnections, time.Second)
+	w.rushDoor(w.seat(capacity, between(w, 0.3, 0.7)), oneOf(w, 2, 2, 10))
+}
+
+// rushDoor brings so many times the connections that a door promises to answer in a second.
+func (w *world) rushDoor(first audience, times int) {
+	began, crowd := now(), w.arrive(times*statedConnections, time.Second)
 	time.Sleep(time.Second + startWithin + 100*time.Millisecond)
 	refused := crowd.where(func(v *watcher) bool {
 		return slices.ContainsFunc(v.setbacks, func(s setback) bool { return s.reason == string(signal.Full) })
@@ -106,26 +110,35 @@ func (w *world) seatAtSlowDoors() audience {
 // squeeze takes away most of an edge's processor or path, so that not even the lowest layers fit, and gives it back.
 func squeeze(scarce resource) func(*world) {
 	return func(w *world) {
-		all := w.arrive(w.startSmall(scarce, 1)*9/10, 3*time.Second)
-		time.Sleep(between(w, 5*time.Second, 5*time.Second+groupLength))
-		all = all.watchingAt(now())
-		slices.SortFunc(all, func(a, b *watcher) int { return cmp.Compare(a.sessions[0].granted, b.sessions[0].granted) })
-		oldest, edge := all[:len(all)/3], w.edges[0]
-		widen := w.squeeze(edge, map[resource]int{processor: 4, bits: 7}[scarce])
-		time.Sleep(8 * time.Second)
-		settled := now()
-		time.Sleep(4 * time.Second)
-		w.keepPicture(oldest, since(settled), w.toleratedGap())
-		w.expect(all, 0, "neither a picture nor a reason on a squeezed edge", func(v *watcher) bool {
-			return v.longestGap(since(settled)).length() > longestStall && !v.toldWhyIn(since(0))
-		})
-		widen()
-		w.awaitTopLayer(all, time.Minute)
+		w.squeezeFullEdge(w.startSmall(scarce, 1), map[resource]int{processor: 4, bits: 7}[scarce])
 	}
+}
+
+func (w *world) squeezeFullEdge(capacity, divisor int) {
+	all := w.arrive(capacity*9/10, 3*time.Second)
+	time.Sleep(between(w, 5*time.Second, 5*time.Second+groupLength))
+	all = all.watchingAt(now())
+	slices.SortFunc(all, func(a, b *watcher) int { return cmp.Compare(a.sessions[0].granted, b.sessions[0].granted) })
+	oldest, edge := all[:len(all)/3], w.edges[0]
+	widen := w.squeeze(edge, divisor)
+	time.Sleep(8 * time.Second)
+	settled := now()
+	time.Sleep(4 * time.Second)
+	w.keepPicture(oldest, since(settled), w.toleratedGap())
+	w.expect(all, 0, "neither a picture nor a reason on a squeezed edge", func(v *watcher) bool {
+		return v.longestGap(since(settled)).length() > longestStall && !v.toldWhyIn(since(0))
+	})
+	widen()
+	w.awaitTopLayer(all, time.Minute)
 }
 
 // narrowsBriefly narrows an edge's path for a second, while far viewers come and go at a steady rate.
 func narrowsBriefly(w *world) {
+	w.narrowInAChurn(8, 1, simnet.Path{Bitrate: 10e6, Queue: 200 * time.Millisecond})
+}
+
+// narrowInAChurn has the viewers come for some seconds before the path narrows, and widens it again after some more.
+func (w *world) narrowInAChurn(before, lasts int, narrow simnet.Path) {
 	const perSecond, stay = 15, 10 * time.Second
 	l := twoEdges(stream{frameRate: 10, bitrates: [...]int{250_000, 250_000, 250_000}}, 100*time.Millisecond, simnet.Path{})
 	l.edges, l.viewerPath = 1, simnet.Path{Delay: 100 * time.Millisecond, Loss: 0.025}
@@ -137,10 +150,10 @@ func narrowsBriefly(w *world) {
 			time.Sleep(time.Second)
 		}
 	}
-	churn(8)
-	narrow, from := simnet.Path{Bitrate: 10e6, Queue: 200 * time.Millisecond}, now()
+	churn(before)
+	from := now()
 	w.edges[0].machine.SetPath(narrow)
-	churn(1)
+	churn(lasts)
 	w.edges[0].machine.SetPath(l.path)
 	w.narrowed = span{from, now() + narrow.Queue + l.viewerPath.Delay}
 	churn(10)

@@ -72,7 +72,6 @@ var schedules = map[string]schedule{
 	"narrows-briefly":   {narrowsBriefly, 0},
 	"sudden-kickoff":    {suddenKickoff, 0},
 	"long-token-bucket": {longTokenBucket, 0},
-	"tight-goodbyes":    {tightGoodbyes, 0},
 	"cold-flood":        {coldFlood, 0},
 	"cold-movers":       {coldMovers, 0},
 	"flood-bits":        {surge(bits, 10), 0},

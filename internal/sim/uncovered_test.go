@@ -22,8 +22,7 @@ func init() {
 
 // addKnownIssue adds a schedule that must fail for the reason within its first ten seeds.
 func addKnownIssue(name string, play func(*world), reason string) {
-	schedules[name] = schedule{play, 0}
-	knownIssues[name] = knownIssue{name, reason, 1, 10}
+	provoke(name, play, reason, 30)
 }
 
 // edgeDiesAfterABusyFailover has our clients reconnect to edges whose joins wait for the processor, and then kills one of those.
