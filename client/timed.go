@@ -18,43 +18,34 @@ type SEI struct {
 
 // SEI returns the messages that the sender has put in this frame.
 func (f Frame) SEI() (messages []SEI) {
-	f.eachSEI(func(kind int, payload []byte) {
-		if _, ours := timed.Parse(kind, payload); !ours {
+	for kind, payload := range f.allSEI {
+		if !timed.IsSEI(kind, payload) {
 			messages = append(messages, SEI{kind, payload})
 		}
-	})
+	}
 	return messages
 }
 
-func (f Frame) eachSEI(visit func(kind int, payload []byte)) {
+func (f Frame) allSEI(yield func(kind int, payload []byte) bool) {
 	if f.Codec == media.H264.String() {
-		for kind, payload := range h264.SEI(f.Data) {
-			visit(kind, payload)
-		}
+		h264.SEI(f.Data)(yield)
 	}
 }
 
-// messageFilter lets each timed message through once, although every keyframe repeats the latest.
-// A viewer who has just joined gets only that one, even from a keyframe that repeats more.
+// messageFilter lets each timed message through once.
 type messageFilter struct {
-	mu     sync.Mutex
-	latest map[string]uint64 // serial numbers, by stream
+	mu      sync.Mutex
+	readers map[string]timed.Reader // by stream
 }
 
-func (m *messageFilter) newIn(frame Frame) (texts []string) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+func (m *messageFilter) newIn(frame Frame) []string {
 	if frame.Audio() {
 		return nil
 	}
-	latest, watching := m.latest[frame.Stream]
-	frame.eachSEI(func(kind int, payload []byte) {
-		if message, ours := timed.Parse(kind, payload); ours && message.Serial > latest {
-			texts, latest = append(texts, message.Text), message.Serial
-		}
-	})
-	if m.latest[frame.Stream] = latest; !watching {
-		return texts[max(len(texts)-1, 0):]
-	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	reader := m.readers[frame.Stream]
+	texts := reader.Read(frame.allSEI)
+	m.readers[frame.Stream] = reader
 	return texts
 }

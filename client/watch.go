@@ -16,6 +16,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/client/viewer"
+	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -75,7 +76,7 @@ func Watch(ctx context.Context, endpoint string, options WatchOptions) (*Viewer,
 	if err != nil {
 		return nil, err
 	}
-	v := &Viewer{streams: config.Target.Streams(), messages: messageFilter{latest: map[string]uint64{}}}
+	v := &Viewer{streams: config.Target.Streams(), messages: messageFilter{readers: map[string]timed.Reader{}}}
 	v.driver = newWatchDriver(signaller(options.HTTPClient, options.Token), v.streams)
 	v.driver.onRefusal = options.OnRefusal
 	v.core = viewer.New(config, v.driver, v.driver)

@@ -47,6 +47,7 @@ type cluster struct {
 	*testing.T
 	secret      string
 	secretFile  string
+	stateHome   string // if it is set, nodes have state directories by default, as real ones do
 	nodes       []*Node
 	host        host.Host
 	revocations revocation.Shortcuts
@@ -82,7 +83,7 @@ func localConfig(name, roles string) Config {
 // start returns a node that may not be ready.
 func (c *cluster) start(config Config) *Node {
 	c.Helper()
-	machine := Machine{Host: c.host, Revocations: c.revocations, WebhookDir: func(name string) (string, error) { return filepath.Join(filepath.Dir(c.secretFile), name), nil }}
+	machine := Machine{Host: c.host, StateHome: c.stateHome, Revocations: c.revocations, WebhookDir: func(name string) (string, error) { return filepath.Join(filepath.Dir(c.secretFile), name), nil }}
 	if simulated := virtual.Machine(); simulated != nil {
 		config.Gossip = fixPort(config.Gossip)
 		machine.Gossip = testkit.Must(simulated.Gossip(netip.MustParseAddrPort(config.Gossip).Port()))

@@ -1,14 +1,15 @@
 package node
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
-	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/token"
-	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/sim/virtual"
 	"spillway.example/spillway/lab/senders"
@@ -124,14 +125,13 @@ func TestAMessageOutlastsAQuickRestartOfTheOnlyNode(t *testing.T) {
 
 func TestAMessageOutlastsTheOnlyNodeWithoutAStateDirectory(t *testing.T) {
 	t.Parallel()
-	if !testkit.ExpectFailure(t, `brought \[\], not \["1:0"\]`) {
-		restartTheOnlyNode(t, "")
-	}
+	restartTheOnlyNode(t, "")
 }
 
 func restartTheOnlyNode(t *testing.T, folder string) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
+		c.stateHome = t.TempDir()
 		keepState := func(config *Config) { config.StateDir = folder }
 		only := c.add("all", "origin,edge", keepState)
 		sender := c.sendGame(0, 1)
@@ -151,6 +151,41 @@ func restartTheOnlyNode(t *testing.T, folder string) {
 	})
 }
 
+// The disks are copied as the post is answered, so nothing that a node does later can count.
+func TestAMessageAndItsKeyOutlastAPowerCutOfEveryNode(t *testing.T) {
+	t.Parallel()
+	for _, roles := range [][]string{{"origin,edge"}, {"origin", "origin", "edge"}} {
+		virtual.Test(t, func(t *testing.T) {
+			c, disks := newCluster(t), t.TempDir()
+			start := func(home string) (door *Node) {
+				c.nodes, c.stateHome = nil, home
+				for i, role := range roles {
+					door = c.add(fmt.Sprint("n", i), role)
+				}
+				return door
+			}
+			door := start(t.TempDir())
+			sender := c.sendGame(0, 1)
+			post := func(text string) {
+				c.expect(c.do(http.MethodPost, door.self.URL+"/messages/cup/game", text, "Authorization", "Bearer "+c.token(token.Publish, "cup"), "Idempotency-Key", text), 204, "")
+			}
+			post("1:0")
+			time.Sleep(2 * timed.Life)
+			post("2:0")
+			testkit.Must(0, os.CopyFS(filepath.Join(disks, "n0"), os.DirFS(filepath.Join(c.stateHome, "n0"))))
+			sender.Close()
+			for _, n := range c.nodes {
+				n.Close()
+			}
+			time.Sleep(timed.Life / 2)
+			door = start(disks)
+			c.sendGame(len(roles)/2, 1)
+			post("1:0")
+			c.wantMessages(c.joinGame(door), "2:0")
+		})
+	}
+}
+
 // replaceOrigins stops the first nodes and their sender, and sends the game to a new origin.
 func (c *cluster) replaceOrigins(count int, sender *senders.Sender) {
 	for _, origin := range c.nodes[:count] {
@@ -160,27 +195,4 @@ func (c *cluster) replaceOrigins(count int, sender *senders.Sender) {
 	c.nodes = c.nodes[count:]
 	c.add("new", "origin")
 	c.sendGame(len(c.nodes)-1, 1)
-}
-
-func TestALatePostFromADoorOfThePreviousReleaseIsNotTheLatest(t *testing.T) {
-	t.Parallel()
-	virtual.Test(t, func(t *testing.T) {
-		type oldPost struct {
-			Stream  media.StreamID
-			Message timed.Message
-		}
-		c, doors, _ := newMessageFleet(t)
-		c.sendGame(0, 1)
-		for _, held := range []struct {
-			by   time.Duration
-			want string
-		}{{4 * time.Second, "new"}, {time.Millisecond, "old"}} {
-			post := oldPost{media.StreamID{Broadcast: "cup", Stream: "game"}, timed.Message{Serial: uint64(time.Now().UnixMicro()), Text: "old"}}
-			time.Sleep(held.by)
-			c.expect(c.postMessage(doors[1], token.Publish, "new"), 204, "")
-			_, _ = rpc.Method[oldPost, bool]("post-message").Call(c.Context(), doors[0].calls, "one", post)
-			time.Sleep(2 * time.Second)
-			c.wantMessages(c.joinGame(doors[1]), held.want)
-		}
-	})
 }

@@ -15,11 +15,9 @@ import (
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/intake"
-	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/sim/virtual"
 	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/senders"
@@ -391,28 +389,6 @@ func TestANewcomerAtATakeoverGetsOnlyTheLatestMessage(t *testing.T) {
 		})
 		time.Sleep(100 * time.Millisecond)
 		c.wantMessages(c.joinGame(doors[0]), "3:0")
-	})
-}
-
-// Such a door gives a message to every origin. Here the one on air gets it last, after the other's copy.
-func TestAPostFromADoorOfThePreviousReleaseComesOnce(t *testing.T) {
-	t.Parallel()
-	type request struct {
-		Stream  media.StreamID
-		Message timed.Message
-	}
-	virtual.Test(t, func(t *testing.T) {
-		c, doors, _ := newMessageFleet(t)
-		c.sendGame(0, 1)
-		stop := c.readMessages(doors[0])
-		for _, origin := range []string{"two", "one"} {
-			post := request{media.StreamID{Broadcast: "cup", Stream: "game"}, timed.Message{Serial: 7, Text: "1:0"}}
-			testkit.Must(rpc.Method[request, bool]("post-message").Call(c.Context(), doors[0].calls, origin, post))
-			time.Sleep(time.Second)
-		}
-		if got := stop(); !slices.Equal(got, []string{"1:0"}) {
-			t.Errorf("the viewer got %q", got)
-		}
 	})
 }
 

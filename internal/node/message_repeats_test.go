@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/sim/virtual"
 )
@@ -16,12 +15,9 @@ func TestARepeatOfAPostAtAnOriginThatCanMakeNoCallComesOnce(t *testing.T) {
 	repeatAPostAfterACut(t, func(*cluster) {})
 }
 
-// See journal/bugs/repeated-post-numbered-twice.md.
 func TestARepeatOfAPostThatOnlyFramesCarriedComesOnce(t *testing.T) {
 	t.Parallel()
-	if !testkit.ExpectFailure(t, `the viewer got \["goal" "goal"\]`) {
-		repeatAPostAfterACut(t, (*cluster).loseNotes)
-	}
+	repeatAPostAfterACut(t, (*cluster).loseNotes)
 }
 
 func repeatAPostAfterACut(t *testing.T, prepare func(*cluster)) {

@@ -20,13 +20,13 @@ import (
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/messages"
 	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/seals"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/hostcheck"
 	"spillway.example/spillway/internal/ops/webhook"
@@ -52,7 +52,7 @@ type Node struct {
 	permits     *permit.Peer
 	revocations *revocation.Service
 	seals       *seals.Keys
-	posted      timed.Hints
+	messages    *messages.Service
 	inherited   inheritedSignOffs
 	webhooks    *webhook.Service // nil unless it is an origin
 	door        *frontdoor.Door
@@ -119,7 +119,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{
 		n.lockState, n.listen, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.acceptSignOffs, n.startRoles, n.openWebhooks,
-		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.watchUnrecorded, n.shareMessages, n.keepMessagesAcrossRestart,
+		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.watchUnrecorded, n.startMessages,
 		n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
 	} {
 		if err := step(); err != nil {
@@ -209,7 +209,7 @@ func (n *Node) serve() error {
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Proxied: p.URL != "", Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
 		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Homes: n.homes.sample, Unaccounted: n.unaccounted, FedAt: n.loads().FedAt, Draining: n.drain.begun.Load, Log: n.log,
-		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Packager: n.hlsHandler(), Posted: n.notePosted, Unspread: n.sendMessageNotes,
+		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Packager: n.hlsHandler(), Messages: n.messages,
 		Refused: func(broadcast string, reason signal.Reason) { n.register.Refuse(mono.Now(), broadcast, reason) },
 	})
 	operators := admin.New(admin.Config{

@@ -46,7 +46,7 @@ func (n *Node) report() status.Node {
 	report.Warnings = append(report.Warnings, n.advice...)
 	report.Warnings = append(report.Warnings, n.votingWarnings()...)
 	report.Warnings = append(report.Warnings, n.recordingWarnings()...)
-	report.Warnings = append(report.Warnings, slices.Concat(n.sessionLog.warnings(), n.revocationWarnings(), n.webhookWarnings())...)
+	report.Warnings = append(report.Warnings, slices.Concat(n.sessionLog.warnings(), n.revocationWarnings(), n.webhookWarnings(), n.messageWarnings())...)
 	report.Warnings = slices.Concat(report.Warnings, n.certificateWarnings(), n.hlsAddressWarnings())
 	report.Revocations = n.describeRevocations()
 	for _, file := range n.files {

@@ -1,14 +1,14 @@
 package origin
 
 import (
-	"maps"
+	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/catalog"
+	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/timed"
@@ -20,102 +20,69 @@ import (
 const (
 	// A stream takes messagesPerSecond, after a burst of messageBurst.
 	messagesPerSecond, messageBurst = 10, 20
-	// maxMessageLogs is more than a fleet has streams. Beyond it, only streams with a sender here get a log.
+	// maxMessageLogs is more than a fleet has streams.
 	maxMessageLogs = catalog.MaxStreams + MaxSenders
 )
 
-// messageLog holds a stream's recent timed messages. Its senders' shards read recent; all else belongs to the origin's lock.
-type messageLog struct {
-	recent    atomic.Pointer[timed.Log]
-	posts     *rate.Limiter
-	senders   int
-	idleSince mono.Time // when the stream was last known to have a sender at any origin
+// carrier puts a stream's timed messages into one sender's frames. The writer belongs to the sender's shard.
+type carrier struct {
+	stream        *timed.Stream
+	posts         *rate.Limiter
+	writer        timed.Writer
+	carried, sent atomic.Uint64 // as the writer has last given them
 }
 
-// load returns nothing from a nil log.
-func (l *messageLog) load() timed.Log {
-	if l == nil || l.recent.Load() == nil {
-		return nil
+// join gives a new sender its messages. The sender brings the latest that the other origins have.
+func (c *carrier) join(stream *timed.Stream, latest timed.Message) {
+	stream.Add(timed.Entry{Message: latest})
+	c.stream, c.posts, c.writer = stream, rate.NewLimiter(messagesPerSecond, messageBurst), timed.NewWriter(stream.Log().Latest())
+	c.carried.Store(c.writer.Carried())
+}
+
+// write puts messages into a frame. Even a sender on air can have a keyframe that may begin a publication:
+// it holds its frames back for a rival, and begins anew if that one wins and then goes.
+func (c *carrier) write(now mono.Time, frame *media.Frame, orders *election.Orders) {
+	c.writer.Write(now, frame, c.stream.Log(), orders.Settled&(1<<frame.Track) == 0)
+	c.carried.Store(c.writer.Carried())
+}
+
+// follow notes how far the frames have got.
+func (c *carrier) follow(now mono.Time, orders *election.Orders) {
+	onAir := orders.State == signal.OnAir
+	if !onAir {
+		c.writer.Trail = orders.Trail
 	}
-	return *l.recent.Load()
-}
-
-func (l *messageLog) add(entry timed.Entry) { l.recent.Store(new(l.load().With(entry))) }
-
-func (l *messageLog) merge(now mono.Time, messages []timed.Aged, onAir bool) {
-	for _, aged := range messages {
-		l.add(timed.Entry{Message: aged.Message, At: now.Add(-aged.Age), Overtaken: onAir && aged.Message.Serial < l.load().Latest().Serial})
+	c.sent.Store(c.writer.Sent(orders.Taken))
+	if serial := c.writer.Delivered(now, onAir, orders.Taken); serial != 0 {
+		c.stream.NoteDelivered(serial)
 	}
 }
 
-func (l *messageLog) leave(now mono.Time) { l.senders, l.idleSince = l.senders-1, now }
+// Messages returns the origin's timed messages. Other nodes' copies go in by MergeMessages.
+func (o *Origin) Messages() *timed.Store { return &o.messages }
 
-func (l *messageLog) idle(now mono.Time) time.Duration {
-	if l.senders > 0 {
-		return 0
-	}
-	return now.Sub(l.idleSince)
-}
-
-// messageLogs has a log for each stream that has, or has lately had, a sender here or a message anywhere.
-type messageLogs map[media.StreamID]*messageLog
-
-// find returns nil for any other stream.
-func (logs messageLogs) find(now mono.Time, stream media.StreamID) *messageLog {
-	if l := logs[stream]; l != nil && l.idle(now) <= timed.Life {
-		return l
-	}
-	return nil
-}
-
-// open returns a stream's log, which it begins if need be.
-func (logs messageLogs) open(now mono.Time, stream media.StreamID) *messageLog {
-	if logs.find(now, stream) == nil {
-		logs[stream] = &messageLog{posts: rate.NewLimiter(messagesPerSecond, messageBurst)}
-	}
-	return logs[stream]
-}
-
-// join gives a new sender its log. The sender brings the latest message that the other origins have.
-func (logs messageLogs) join(now mono.Time, s *sender, latest timed.Message) {
-	s.messages = logs.open(now, s.stream)
-	s.messages.senders++
-	s.messages.add(timed.Entry{Message: latest})
-	s.messageWriter = timed.NewWriter(s.messages.load().Latest())
-	s.messagesCarried.Store(s.messageWriter.Carried())
-}
-
-// writeMessages puts messages into a frame. A keyframe that may begin a publication repeats those that the last one may have left out.
-// Even a sender on air can have one: it holds its frames back for a rival, and begins anew if that one wins and then goes.
-// So do the keyframes just after it, since an edge may begin its viewers at one of those.
-func (s *sender) writeMessages(now mono.Time, frame *media.Frame) {
-	if frame.Key && s.orders.Settled&(1<<frame.Track) == 0 {
-		s.unsettledAt[frame.Track] = now
-	}
-	log := s.messages.load()
-	s.messageWriter.Write(frame, log, len(log.OwedSince(s.unsettledAt[frame.Track], now)))
-	s.messagesCarried.Store(s.messageWriter.Carried())
-}
-
-// senderOnAir returns nil if no sender of the stream is on air here.
-func (o *Origin) senderOnAir(stream media.StreamID) (newest *sender) {
+// senderOnAir returns nil if no sender of the stream is on air here, and reports whether any is connected.
+func (o *Origin) senderOnAir(stream media.StreamID) (newest *sender, connected bool) {
 	for s := range o.sessions {
-		if s.stream == stream && s.onAir.Load() && (newest == nil || s.number > newest.number) {
+		if s.stream != stream {
+			continue
+		}
+		if connected = true; s.onAir.Load() && (newest == nil || s.number > newest.number) {
 			newest = s
 		}
 	}
-	return newest
+	return newest, connected
 }
 
 // MessageState returns a stream's latest timed message, and whether this origin is the one to take the next.
 func (o *Origin) MessageState(stream media.StreamID) timed.State {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	now := mono.Now()
-	log := o.messages.find(now, stream).load()
-	state := timed.State{Message: log.Latest(), Recent: log.Owed(now).Export(now), Clock: now}
-	if s := o.senderOnAir(stream); s != nil {
-		state.OnAir, state.Sent = true, s.messagesSent.Load()
+	now, log := mono.Now(), o.messages.Log(stream)
+	s, connected := o.senderOnAir(stream)
+	state := timed.State{Message: log.Latest(), Recent: log.Owed().Export(now), Clock: now, OnAir: s != nil, Waiting: connected && s == nil}
+	if s != nil {
+		state.Sent = s.messages.sent.Load()
 	}
 	return state
 }
@@ -126,7 +93,8 @@ func (o *Origin) MessageState(stream media.StreamID) timed.State {
 func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	now, s := mono.Now(), o.senderOnAir(post.Stream)
+	now := mono.Now()
+	s, _ := o.senderOnAir(post.Stream)
 	switch {
 	case now > post.By:
 		return timed.Copy{}, signal.Refuse(signal.Unavailable, "the message took too long to reach the origin")
@@ -134,68 +102,37 @@ func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 		return timed.Copy{}, signal.Refuse(signal.Unavailable, "the sender of %s has just left the air", post.Stream.Stream)
 	}
 	copyOf := func(log timed.Log) timed.Copy {
-		return timed.Copy{Stream: post.Stream, Sending: true, Messages: log.After(min(post.Copied, log.Latest().Serial-1)).Owed(now).Export(now)}
+		return timed.Copy{Stream: post.Stream, Sending: true, Messages: log.After(min(post.Copied, log.Latest().Serial-1)).Owed().Export(now)}
 	}
-	s.messages.merge(now, post.Earlier, true)
-	switch repeated := s.messages.load().UpToRepeatOf(post.Message); {
+	o.messages.Merge(timed.Copy{Stream: post.Stream, Messages: post.Earlier}, true)
+	c := &s.messages
+	log := c.stream.Log()
+	switch repeated := log.UpToRepeatOf(post.Message); {
 	case repeated != nil:
 		return copyOf(repeated), nil
 	case !s.sendsH264.Load():
 		return timed.Copy{}, signal.Refuse(signal.UnsupportedCodec, "messages travel in H.264 video, and %s has none", post.Stream.Stream)
-	case len(s.messages.load().After(s.messagesCarried.Load())) >= timed.MaxWaiting:
+	case len(log.Owed().After(c.carried.Load())) >= timed.MaxWaiting:
 		return timed.Copy{}, signal.Refuse(signal.RateLimited, "%d messages are waiting for the stream's next frame", timed.MaxWaiting)
-	case !s.messages.posts.Allow():
+	case len(log.Owed().After(c.sent.Load())) >= timed.MaxUnsent:
+		return timed.Copy{}, signal.Refuse(signal.RateLimited, "%d messages have yet to leave the stream's origin", timed.MaxUnsent)
+	case !c.posts.Allow():
 		return timed.Copy{}, signal.Refuse(signal.RateLimited, "a stream takes %d messages a second", messagesPerSecond)
 	}
-	post.Message.Serial = max(post.Message.Serial, s.messages.load().Latest().Serial+1)
-	s.messages.add(timed.Entry{Message: post.Message, At: now})
-	return copyOf(s.messages.load()), nil
+	post.Message.Serial = max(post.Message.Serial, log.Latest().Serial+1)
+	c.stream.Add(timed.Entry{Message: post.Message, At: now})
+	return copyOf(c.stream.Log()), nil
 }
 
-// MergeMessages takes another origin's copy, and returns the serial number of the latest message that this one then has.
-// It returns zero if this one lacks earlier messages, which it needs to know the repeat of a post.
+// MergeMessages takes another node's copy, as timed.Store.Merge does.
 func (o *Origin) MergeMessages(theirs timed.Copy) (latest uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	now := mono.Now()
-	if o.messages.find(now, theirs.Stream) == nil && (len(theirs.Messages) == 0 || len(o.messages) >= maxMessageLogs) {
-		return 0
+	// Most copies only repeat what the origin knows, and those need no search among the senders.
+	isNews := func(entry timed.Entry) bool { return !entry.Delivered && entry.Serial <= theirs.Delivered }
+	var s *sender
+	if len(theirs.Messages) > 0 || slices.ContainsFunc(o.messages.Log(theirs.Stream), isNews) {
+		s, _ = o.senderOnAir(theirs.Stream)
 	}
-	log := o.messages.open(now, theirs.Stream)
-	log.idleSince = max(log.idleSince, theirs.IdleSince(now))
-	log.merge(now, theirs.Messages, len(theirs.Messages) > 0 && o.senderOnAir(theirs.Stream) != nil)
-	if latest = log.load().Latest().Serial; latest >= theirs.Latest && len(log.load()) < theirs.Kept {
-		return 0
-	}
-	return latest
-}
-
-// MessageOvertaken reports whether a message that another origin took has come too late for the frames of the sender on air here.
-func (o *Origin) MessageOvertaken(stream media.StreamID, message timed.Message) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	from := o.messages.find(mono.Now(), stream).load().After(message.Serial - 1)
-	return len(from) > 0 && (from[0].Overtaken || from[0].Serial != message.Serial || from[0].Text != message.Text)
-}
-
-// SharedMessages drops the logs that have expired, and returns an empty copy for each stream whose messages other origins should have.
-func (o *Origin) SharedMessages() (copies []timed.Copy) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	now := mono.Now()
-	maps.DeleteFunc(o.messages, func(_ media.StreamID, l *messageLog) bool { return l.idle(now) > timed.Life })
-	for stream, log := range o.messages {
-		if len(log.load()) > 0 && log.idle(now) < timed.SharedLife {
-			copies = append(copies, timed.Copy{Stream: stream, Idle: log.idle(now), Sending: log.senders > 0, Kept: len(log.load()), Latest: log.load().Latest().Serial})
-		}
-	}
-	return copies
-}
-
-// MessagesAfter returns what an origin lacks whose latest message of a stream has the given serial number.
-func (o *Origin) MessagesAfter(stream media.StreamID, serial uint64) []timed.Aged {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	now := mono.Now()
-	return o.messages.find(now, stream).load().After(serial).Export(now)
+	return o.messages.Merge(theirs, s != nil)
 }

@@ -20,6 +20,7 @@ import (
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -52,7 +53,7 @@ type Origin struct {
 	endings    endings
 	dismissals dismissals
 	signOffs   signOffs
-	messages   messageLogs
+	messages   timed.Store
 	capacity   capacity
 	refusing   bool // it takes no new senders
 	draining   bool
@@ -64,7 +65,7 @@ func New(config Config) *Origin {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	return &Origin{config: config, offerTurn: make(chan struct{}, 1), readTurns: newReadTurns(config.Host.Cores()), signOffs: signOffs{}, sessions: map[*sender]*transport.Session{}, messages: messageLogs{}, emptied: make(chan struct{})}
+	return &Origin{config: config, offerTurn: make(chan struct{}, 1), readTurns: newReadTurns(config.Host.Cores()), signOffs: signOffs{}, sessions: map[*sender]*transport.Session{}, messages: timed.Store{Limit: maxMessageLogs}, emptied: make(chan struct{})}
 }
 
 // Publish answers a WHIP offer. Errors are *signal.Refusal. The new session
@@ -102,7 +103,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	}
 	s.number = o.admitted
 	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past, request.Rank)
-	o.messages.join(mono.Now(), s, request.Message)
+	s.messages.join(o.messages.Join(s.stream), request.Message)
 	// ffmpeg, which takes no requests, encodes its first picture before it offers. No wait can make that a new one.
 	if offered.Remote.Sends = true; s.feedback.takesRequests() {
 		offered.Remote.Turns = approach{s, publication}
@@ -110,7 +111,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	session, err := o.config.Endpoint.Open(offered.Remote, handler{s, o})
 	if err != nil {
 		publication.End()
-		s.messages.leave(mono.Now())
+		o.messages.Leave(s.messages.stream)
 		return signal.Grant{}, signal.Refuse(signal.Unavailable, "this origin is stopping")
 	}
 	s.asker.Name(session.ID())
@@ -218,7 +219,7 @@ func (o *Origin) remove(s *sender) {
 	}
 	delete(o.sessions, s)
 	o.sessionCount.Add(-1)
-	s.messages.leave(mono.Now())
+	o.messages.Leave(s.messages.stream)
 	o.noteEmptied()
 }
 

@@ -3,8 +3,8 @@ import { test } from 'node:test';
 import { TimedData } from '../assets/player/timed-data.js';
 
 /** @param {number} serial */
-function message(serial) {
-  const content = Buffer.from(`${serial.toString(16).padStart(16, '0')}${serial}:0`);
+function message(serial, text = `${serial}:0`) {
+  const content = Buffer.from(`${serial.toString(16).padStart(16, '0')}${text}`);
   return { type: 5, payload: Buffer.concat([Buffer.from('9b4f1c6e52d74a38a16ce32785f94db2', 'hex'), content]) };
 }
 
@@ -14,8 +14,22 @@ test('a newcomer gets only the latest of the messages that a keyframe repeats', 
     /** @type {string[]} */
     const got = [];
     target.addEventListener('message', (event) => got.push(/** @type {CustomEvent} */ (event).detail.text));
-    new TimedData('game', target).show({ timestamp: 0, messages: [1, 2].map(message), first });
+    new TimedData('game', target).show({ timestamp: 0, messages: [message(1), message(2)], first });
     await Promise.resolve();
     assert.deepEqual(got, first ? ['2:0'] : ['1:0', '2:0']);
   }
+});
+
+test('a repeat that has a new number is fired once, and its key is no SEI of the sender', async () => {
+  const target = new EventTarget();
+  /** @type {string[]} */
+  const got = [];
+  for (const type of ['message', 'sei']) target.addEventListener(type, (event) => got.push(/** @type {CustomEvent} */ (event).detail.text));
+  const key = (/** @type {string} */ digit) => ({ type: 5, payload: Buffer.concat([Buffer.from('3de871a59c464b1fb7526ad914c38e67', 'hex'), Buffer.from(digit.repeat(16))]) });
+  const data = new TimedData('game', target);
+  for (const messages of [[message(1, 'a'), key('1')], [message(2, 'b')], [message(3, 'a'), key('1')], [message(4, 'b')], [message(5, 'a'), key('2')], [message(1e8, 'a'), key('1')]]) {
+    data.show({ timestamp: 0, messages, first: false });
+  }
+  await Promise.resolve();
+  assert.deepEqual(got, ['a', 'b', 'b', 'a', 'a']);
 });

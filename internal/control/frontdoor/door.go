@@ -16,12 +16,11 @@ import (
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/messages"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
-	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/web"
 )
 
@@ -45,12 +44,9 @@ type Config struct {
 	Draining        func() bool
 	HasFleetsSecret func() bool // whether the node is known to have the secret that its fleet signs with
 	MayLackMembers  func() bool // whether nodes may be running that Members does not name
-	// Posted hears of each timed message that the door confirms, and how many origins have it.
-	Posted func(stream media.StreamID, message timed.Message, origins int)
-	// Unspread hears of each that an origin has taken while calls to another fail, whether or not it is confirmed.
-	Unspread func(media.StreamID, timed.Message)
-	Packager Packager // nil unless the node is one
-	Log      *slog.Logger
+	Messages        *messages.Service
+	Packager        Packager // nil unless the node is one
+	Log             *slog.Logger
 
 	// Refused, if it is set, is told of each refused viewer who had a right to watch the broadcast.
 	Refused func(broadcast string, reason signal.Reason)

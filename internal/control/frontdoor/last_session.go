@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
-	"spillway.example/spillway/internal/control/rpc"
+	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media/timed"
 )
@@ -19,47 +19,16 @@ func (d *Door) checkLastSession(ctx context.Context, request signal.PublishReque
 	if len(d.config.Members().WithRole(fleet.Origin)) == 1 {
 		return latest, nil // it will have the offer itself
 	}
-	origins := d.presentOrigins()
-	answers := askOrigins(ctx, d, origins, lastSessionWithin, limitCall, request)
+	origins := peers.Present(d.config.Members(), fleet.Origin)
+	answers := peers.Ask(ctx, d.config.Calls, origins, lastSessionWithin, limitCall, request)
 	for range origins {
 		answer := <-answers
-		if signal.IsRefusal(answer.err) {
-			return latest, answer.err
+		if signal.IsRefusal(answer.Err) {
+			return latest, answer.Err
 		}
-		if answer.reply.Serial > latest.Serial {
-			latest = answer.reply
+		if answer.Reply.Serial > latest.Serial {
+			latest = answer.Reply
 		}
 	}
 	return latest, nil
-}
-
-// presentOrigins names the origins that are not absent.
-func (d *Door) presentOrigins() (names []string) {
-	view := d.config.Members()
-	for _, origin := range view.WithRole(fleet.Origin) {
-		if !view.IsAbsent(origin.Name) {
-			names = append(names, origin.Name)
-		}
-	}
-	return names
-}
-
-type originAnswer[Reply any] struct {
-	origin string
-	reply  Reply
-	err    error
-}
-
-// askOrigins calls some origins at once. The channel brings one answer from each. The calls go on if the caller stops reading.
-func askOrigins[Request, Reply any](ctx context.Context, d *Door, origins []string, within time.Duration, method rpc.Method[Request, Reply], request Request) <-chan originAnswer[Reply] {
-	answers := make(chan originAnswer[Reply], len(origins))
-	for _, origin := range origins {
-		go func() {
-			ctx, cancel := context.WithTimeout(ctx, within)
-			defer cancel()
-			reply, err := method.Call(ctx, d.config.Calls, origin, request)
-			answers <- originAnswer[Reply]{origin, reply, err}
-		}()
-	}
-	return answers
 }

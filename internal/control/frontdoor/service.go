@@ -76,7 +76,7 @@ type Origin interface {
 	NoteSourceFailed(session string)
 	Renew(session string, holder signal.Holder)
 	TakeLimit(signal.PublishRequest) error
-	MessageKeeper
+	MessageState(media.StreamID) timed.State
 	Status(session string) (signal.SenderStatus, bool)
 }
 
@@ -124,7 +124,6 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 			d.Origin.NoteSourceFailed(session)
 			return d.end(ctx, session)
 		})
-		serveMessages(calls, d.Origin)
 	}
 	loadCall.Handle(calls, d.poll)
 	itself := func(session string) string { return session }

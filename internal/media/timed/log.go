@@ -6,20 +6,10 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/media"
 )
 
-const (
-	// MaxWaiting is the most messages that may wait for a frame.
-	MaxWaiting = 64
-	// maxKept leaves as many again for keyframes to repeat. Frames have carried those that a log drops.
-	maxKept = 2 * MaxWaiting
-	// takeoverSpan is how long a message may be taken before viewers get frames from another sender. After a longer
-	// gap they have missed frames, and are owed only the latest.
-	takeoverSpan = 5 * time.Second
-)
-
-// Log is a stream's recent messages at one origin, in the order of their serial numbers. A Log never changes.
+// Log is a stream's recent messages at one node, in the order of their serial numbers. A Log never changes.
+// It has the last KeysKept, and all that are still owed, up to maxKept.
 type Log []Entry
 
 // Entry is a message, and when the origin on air took it. That time is zero if it is not known.
@@ -28,6 +18,8 @@ type Entry struct {
 	At mono.Time
 	// Overtaken marks a copy that reached the origin on air after a later message, so that viewers may never get it.
 	Overtaken bool
+	// Delivered marks a message that frames on air have brought to every viewer who stayed. Any other is still owed to them.
+	Delivered bool
 }
 
 // Latest returns the last message, or the zero one.
@@ -42,13 +34,56 @@ func (l Log) find(serial uint64) (int, bool) {
 	return slices.BinarySearchFunc(l, serial, func(e Entry, serial uint64) int { return cmp.Compare(e.Serial, serial) })
 }
 
+// Has reports whether the log has a message with the serial number.
+func (l Log) Has(serial uint64) bool {
+	_, found := l.find(serial)
+	return found
+}
+
 // With returns a log that also has the entry.
 func (l Log) With(entry Entry) Log {
 	at, found := l.find(entry.Serial)
 	if found || entry.Serial == 0 {
 		return l
 	}
-	return slices.Concat(l[:at], Log{entry}, l[at:])[max(len(l)+1-maxKept, 0):]
+	return slices.Concat(l[:at], Log{entry}, l[at:]).trimmed()
+}
+
+// withDelivered returns a log in which no message up to a serial number is owed.
+func (l Log) withDelivered(serial uint64) Log {
+	count, _ := l.find(serial + 1)
+	if count <= l.deliveredCount() {
+		return l
+	}
+	l = slices.Clone(l)
+	for i := range count {
+		l[i].Delivered = true
+	}
+	return l.trimmed()
+}
+
+func (l Log) trimmed() Log { return l.last(min(max(len(l.Owed()), KeysKept), maxKept)) }
+
+func (l Log) last(count int) Log { return l[max(len(l)-count, 0):] }
+
+// deliveredCount returns how many messages come before the first that is owed.
+func (l Log) deliveredCount() (count int) {
+	for count < len(l) && l[count].Delivered {
+		count++
+	}
+	return count
+}
+
+// delivered returns the serial number up to which no message is owed.
+func (l Log) delivered() uint64 { return l[:l.deliveredCount()].Latest().Serial }
+
+// digest is the same for logs that end in the same KeysKept messages. It is never zero.
+func (l Log) digest() (sum uint64) {
+	const prime = 0x100000001b3
+	for _, entry := range l.last(KeysKept) {
+		sum = sum*prime + entry.Serial
+	}
+	return max(sum, 1)
 }
 
 // After returns the messages above a serial number.
@@ -75,23 +110,10 @@ func (l Log) original(message Message) Message {
 	return message
 }
 
-// Owed returns what viewers may lack if another sender takes over now: the newest messages, and the latest in any case.
-func (l Log) Owed(now mono.Time) Log {
-	for len(l) > 1 && now.Sub(l[0].At) > takeoverSpan {
-		l = l[1:]
-	}
-	return l
-}
+// Owed returns what viewers may lack if another sender takes over now, and the latest message in any case.
+func (l Log) Owed() Log { return l.last(max(len(l)-l.deliveredCount(), 1)) }
 
-// OwedSince returns what was Owed at a possible change of sender, for as long as viewers may yet enter the new publication.
-func (l Log) OwedSince(change, now mono.Time) Log {
-	if now.Sub(change) > takeoverSpan {
-		return nil
-	}
-	return l.Owed(change)
-}
-
-// Export returns the messages for another origin.
+// Export returns the messages for another node.
 func (l Log) Export(now mono.Time) (messages []Aged) {
 	for _, entry := range l {
 		messages = append(messages, Aged{entry.Message, now.Sub(entry.At)})
@@ -99,53 +121,8 @@ func (l Log) Export(now mono.Time) (messages []Aged) {
 	return messages
 }
 
-// Aged is an Entry between origins, which share no clock.
+// Aged is an Entry between nodes, which share no clock.
 type Aged struct {
 	Message Message
-	Age     time.Duration
-}
-
-// Copy is what one origin tells another of a stream's messages.
-type Copy struct {
-	Stream   media.StreamID
-	Idle     time.Duration // for how long the stream has had no sender, as far as the origin knows
-	Sending  bool          // it has one at that origin
-	Messages []Aged
-	// Kept and Latest describe that origin's log, so that one which has started can tell that it lacks earlier messages.
-	Kept   int    `codec:",omitempty"`
-	Latest uint64 `codec:",omitempty"`
-}
-
-// IdleSince returns when the stream last had a sender, or zero if the copy is no news of that. Two idle nodes must not keep each other's messages alive.
-func (c Copy) IdleSince(now mono.Time) mono.Time {
-	if !c.Sending && len(c.Messages) == 0 {
-		return 0
-	}
-	return now.Add(-c.Idle)
-}
-
-// CopyOf returns the copy of a message that has just been posted.
-func CopyOf(stream media.StreamID, message Message) Copy {
-	return Copy{Stream: stream, Messages: []Aged{{Message: message}}}
-}
-
-// State is what an origin tells a door that has a message to post.
-type State struct {
-	Message // the latest
-	Recent  []Aged
-	OnAir   bool
-	Sent    uint64    // frames with the messages up to this one have reached the tree
-	Clock   mono.Time // the origin's
-}
-
-// Orders reports whether the origin takes a Post. One of the previous release does not, and states only its latest message.
-func (s State) Orders() bool { return s.Clock != 0 }
-
-// Post asks the origin on air to give a message its place.
-type Post struct {
-	Stream  media.StreamID
-	Message Message   // with the least serial number that it may have
-	By      mono.Time // by the origin's clock; it is refused after that
-	Earlier []Aged    // what the other origins have, and this one may lack because it has only just gone on air
-	Copied  uint64    // the other origins have the messages up to this one
+	Age     time.Duration // origins of 0.7.1 judge by this what is owed
 }

@@ -3,6 +3,7 @@
 // A message is an SEI unit of unregistered user data: our UUID, a serial number in 16 hex digits, and the text.
 // Origins put it in the next frame of each layer, and the latest in every keyframe. A client shows a message only if its
 // serial number is above all that it has shown of the stream. So whoever joins, skips or moves has the latest, and has it once.
+// A second unit has the key of a message that was posted with one, so that a client also knows a repeat that got a new number.
 package timed
 
 import (
@@ -19,7 +20,9 @@ const (
 	SEIType = 5
 
 	uuid             = "\x9b\x4f\x1c\x6e\x52\xd7\x4a\x38\xa1\x6c\xe3\x27\x85\xf9\x4d\xb2"
+	keyUUID          = "\x3d\xe8\x71\xa5\x9c\x46\x4b\x1f\xb7\x52\x6a\xd9\x14\xc3\x8e\x67"
 	serialDigits     = 16
+	unitsPerMessage  = 2
 	seiUnit, stopBit = 6, 0x80
 )
 
@@ -27,26 +30,52 @@ const (
 type Message struct {
 	Serial uint64
 	Text   string
-	Key    uint64 `codec:",omitempty"` // the same for repeats of one post, or zero. Frames do not carry it
+	Key    uint64 `codec:",omitempty"` // the same for repeats of one post, or zero
 }
 
 func (m Message) repeats(earlier Message) bool {
 	return m.Key != 0 && m.Key == earlier.Key && m.Text == earlier.Text
 }
 
-func (m Message) unit() []byte {
-	payload := fmt.Appendf([]byte(uuid), "%0*x%s", serialDigits, m.Serial, m.Text)
+// units returns the message's RTP payloads.
+func (m Message) units() [][]byte {
+	units := [][]byte{unit(fmt.Appendf([]byte(uuid), "%0*x%s", serialDigits, m.Serial, m.Text))}
+	if m.Key != 0 {
+		units = append(units, unit(fmt.Appendf([]byte(keyUUID), "%016x", m.Key)))
+	}
+	return units
+}
+
+func unit(payload []byte) []byte {
 	size := append(bytes.Repeat([]byte{0xff}, len(payload)/0xff), byte(len(payload)%0xff))
 	return slices.Concat([]byte{seiUnit, SEIType}, size, payload, []byte{stopBit})
 }
 
-// IsUnit reports whether an RTP payload is a message that an origin has added.
+// IsUnit reports whether an RTP payload is a message or a key that an origin has added.
 func IsUnit(payload []byte) bool {
 	const maxHeaderBytes = 8
-	return bytes.HasPrefix(payload, []byte{seiUnit, SEIType}) && bytes.Contains(payload[:min(len(payload), maxHeaderBytes+len(uuid))], []byte(uuid))
+	head := payload[:min(len(payload), maxHeaderBytes+len(uuid))]
+	return bytes.HasPrefix(head, []byte{seiUnit, SEIType}) && (bytes.Contains(head, []byte(uuid)) || bytes.Contains(head, []byte(keyUUID)))
 }
 
-// Parse reads an SEI message, and reports whether it is one of ours.
+// IsSEI reports whether an SEI message is a message or a key that an origin has added.
+func IsSEI(seiType int, payload []byte) bool {
+	_, isMessage := Parse(seiType, payload)
+	_, isKey := parseKey(seiType, payload)
+	return isMessage || isKey
+}
+
+// parseKey reads an SEI message, and reports whether it is the key of the message before it.
+func parseKey(seiType int, payload []byte) (uint64, bool) {
+	digits, ours := bytes.CutPrefix(payload, []byte(keyUUID))
+	if seiType != SEIType || !ours {
+		return 0, false
+	}
+	key, err := strconv.ParseUint(string(digits), 16, 64)
+	return key, err == nil
+}
+
+// Parse reads an SEI message, and reports whether it is a timed message.
 func Parse(seiType int, payload []byte) (Message, bool) {
 	rest, ours := bytes.CutPrefix(payload, []byte(uuid))
 	if seiType != SEIType || !ours || len(rest) < serialDigits {

@@ -3,15 +3,17 @@ package timed
 import (
 	"maps"
 	"slices"
+	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
 )
 
-// layerStopped is how far a layer may trail the others before no viewer is taken to be on it.
-const layerStopped = 3 * media.Second
-
 // Writer puts messages into one sender's frames. It does no I/O.
 type Writer struct {
+	// Trail is how much of the video a takeover by the sender may skip.
+	Trail time.Duration
+
 	layers    [media.MaxLayers]layer
 	newest    media.Position            // of any layer
 	carriedAt map[uint64]media.Position // by serial number: the last picture in which a layer had a message for the first time
@@ -19,15 +21,20 @@ type Writer struct {
 	sent    uint64         // as Sent last returned it
 	sending uint64         // what it will return
 	sentBy  media.Position // once the frames up to this one have left
+
+	checkpoint checkpoint
 }
 
 type layer struct {
 	written  uint64 // the latest serial number
 	position media.Position
 	begun    bool
+	flow
 }
 
-// NewWriter returns a writer for a sender that begins after a message. Its keyframes carry that one, and none before it.
+func (w *Writer) runs(l layer) bool { return l.begun && w.newest-l.position <= layerStopped }
+
+// NewWriter returns a writer for a sender that begins after a message. Only its keyframes carry that one, or any before it.
 func NewWriter(latest Message) (w Writer) {
 	for i := range w.layers {
 		w.layers[i].written = latest.Serial
@@ -39,7 +46,7 @@ func NewWriter(latest Message) (w Writer) {
 func (w *Writer) Carried() uint64 {
 	carried, found := w.layers[0].written, false
 	for _, l := range w.layers {
-		if l.begun && w.newest-l.position <= layerStopped && (!found || l.written < carried) {
+		if w.runs(l) && (!found || l.written < carried) {
 			carried, found = l.written, true
 		}
 	}
@@ -58,21 +65,30 @@ func (w *Writer) Sent(taken media.Position) uint64 {
 }
 
 // Write adds to a frame that nobody else has yet the messages that its layer has not had. Those that do not fit wait for the next.
-// A keyframe also repeats the latest, or as many of the last as repeat says, and all that a viewer who changes layers there may lack.
-func (w *Writer) Write(frame *media.Frame, log Log, repeat int) {
+// A keyframe also repeats the latest, all that a viewer who changes layers there may lack, and after a break all that are owed.
+// MayBegin says that a keyframe may be the first of a publication.
+func (w *Writer) Write(now mono.Time, frame *media.Frame, log Log, mayBegin bool) {
 	if frame.Codec != media.H264 {
 		return
 	}
 	l := &w.layers[frame.Track]
+	repeats := l.note(now, frame, (frame.Position - l.position).Duration(), w.span(), mayBegin)
 	l.position, l.begun, w.newest = frame.Position, true, max(w.newest, frame.Position)
-	due, room := log.After(l.written), max(media.MaxFramePayloads-len(frame.Payloads), 0)
+	due, room := log.After(l.written).Owed(), max(media.MaxFramePayloads-len(frame.Payloads), 0)
 	if frame.Key {
-		count := min(max(1, repeat, w.lacking(frame, log)), len(log), room)
-		due = log[len(log)-max(count, len(due)):]
+		count := max(1, w.lacking(frame, log.Owed()))
+		if repeats {
+			count = len(log.Owed())
+		}
+		due = log.last(max(min(count, room/unitsPerMessage), len(due)))
 	}
 	var units [][]byte
-	for _, entry := range due[:min(len(due), room)] {
-		if units = append(units, log.original(entry.Message).unit()); entry.Serial > l.written {
+	for _, entry := range due {
+		more := log.original(entry.Message).units()
+		if len(units)+len(more) > room {
+			break
+		}
+		if units = append(units, more...); entry.Serial > l.written {
 			l.written = entry.Serial
 			w.noteCarried(entry.Serial, frame.Position+frame.Slip+frame.Skew, log)
 		}

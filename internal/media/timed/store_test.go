@@ -12,9 +12,9 @@ import (
 func TestAHintIsOfferedFromWhenItsOriginFallsSilentUntilItsStreamIsLongOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mono.Restart()
-		var hints Hints
+		hints := Store{Keeper: true}
 		game := media.StreamID{Broadcast: "cup", Stream: "game"}
-		hints.MergeMessages(CopyOf(game, Message{Serial: 7, Text: "1:0"}))
+		hints.Merge(CopyOf(game, Message{Serial: 7, Text: "1:0"}), false)
 		for _, step := range []struct {
 			name    string
 			heard   Copy
@@ -29,9 +29,9 @@ func TestAHintIsOfferedFromWhenItsOriginFallsSilentUntilItsStreamIsLongOver(t *t
 		} {
 			for range step.lasts / time.Second {
 				time.Sleep(time.Second)
-				hints.MergeMessages(step.heard)
+				hints.Merge(step.heard, false)
 			}
-			if offered := len(hints.SharedMessages()); offered != step.offered {
+			if offered := len(hints.Offers()); offered != step.offered {
 				t.Errorf("when %s, %d hints are offered", step.name, offered)
 			}
 		}
@@ -39,13 +39,29 @@ func TestAHintIsOfferedFromWhenItsOriginFallsSilentUntilItsStreamIsLongOver(t *t
 }
 
 func TestAHintIsDroppedOnceAnOriginHasALaterMessage(t *testing.T) {
-	var hints Hints
+	hints := Store{Keeper: true}
 	stream := media.StreamID{Broadcast: "cup", Stream: "game"}
-	hints.MergeMessages(CopyOf(stream, Message{Serial: 1, Text: "1:0"}))
-	if hints.MessagesAfter(stream, 1); len(hints.MessagesAfter(stream, 0)) != 1 {
+	hints.Merge(CopyOf(stream, Message{Serial: 1, Text: "1:0"}), false)
+	if hints.Lacked(stream, 1); len(hints.Lacked(stream, 0)) != 1 {
 		t.Error("the latest is not offered to an origin that has restarted")
 	}
-	if hints.MessagesAfter(stream, 2); len(hints.MessagesAfter(stream, 0)) > 0 {
+	if hints.Lacked(stream, 2); len(hints.Lacked(stream, 0)) > 0 {
 		t.Error("an older one is")
+	}
+}
+
+func TestAnOriginAsksForAMessageThatItLacksInTheMiddleOfAFullLog(t *testing.T) {
+	var whole, holed Store
+	stream := media.StreamID{Broadcast: "cup", Stream: "game"}
+	for serial := uint64(1); serial <= 3*KeysKept; serial++ {
+		posted := CopyOf(stream, Message{Serial: serial})
+		if whole.Merge(posted, false); serial != 3*KeysKept-1 {
+			holed.Merge(posted, false)
+		}
+	}
+	offer := whole.Offers()[0]
+	offer.Messages = whole.Lacked(stream, holed.Merge(offer, false))
+	if holed.Merge(offer, false) != 3*KeysKept || !holed.Log(stream).Has(3*KeysKept-1) {
+		t.Error("the gap stays")
 	}
 }
