@@ -126,9 +126,7 @@ func TestAnIdleOriginsDeathDelaysNoEnd(t *testing.T) {
 }
 
 func TestAStreamEndsInAFleetWithoutEdgesWhileAnOriginIsDead(t *testing.T) {
-	if t.Parallel(); testkit.ExpectFailure(t, "the end has not come") {
-		return
-	}
+	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		receiver := c.newBackEnd()

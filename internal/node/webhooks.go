@@ -15,7 +15,7 @@ import (
 	"spillway.example/spillway/internal/ops/webhook"
 )
 
-const webhooksFile = "webhooks.json"
+const webhooksFile, depositsFile = "webhooks.json", "webhook-deposits.log"
 
 func (p *plan) checkWebhook() error {
 	if receiver, err := url.Parse(p.Webhook); p.Webhook != "" && (err != nil || receiver.Scheme != "http" && receiver.Scheme != "https" || receiver.Host == "") {
@@ -26,11 +26,16 @@ func (p *plan) checkWebhook() error {
 
 // openWebhooks has the node answer the origins that send webhooks.
 func (n *Node) openWebhooks() error {
-	if n.edge != nil {
+	if n.edge != nil || n.plan.has(fleet.Packager) {
 		webhook.NotLiveCall.Handle(n.calls, n.notLive)
 		webhook.GoneCall.Handle(n.calls, n.originsGone)
 	}
-	if n.origin == nil {
+	deposits, err := webhook.OpenDeposits(n.plan.statePath(depositsFile))
+	if err != nil {
+		return fmt.Errorf("--state-dir: %w; if you move that file away, the origins fill it again", err)
+	}
+	if n.closeState(deposits.Close); n.origin == nil {
+		webhook.KeepDeposits(deposits, n.peers())
 		return nil
 	}
 	path, err := n.webhooksPath()
@@ -38,7 +43,7 @@ func (n *Node) openWebhooks() error {
 		return fmt.Errorf("--webhook needs a directory for unsent events; give --state-dir: %w", err)
 	}
 	n.webhooks, err = webhook.New(webhook.Config{
-		Peers: n.peers(), URL: n.plan.Webhook, Ring: n.ring, StatePath: path, FormerPath: n.formerWebhooksPath(),
+		Peers: n.peers(), Fleet: n.fleet, Deposits: deposits, URL: n.plan.Webhook, Ring: n.ring, StatePath: path, FormerPath: n.formerWebhooksPath(),
 		Senders: n.reportSenders, KnowsFleet: n.knowsEveryOrigin, Host: n.machine.Host, Log: n.log,
 	})
 	if err != nil {
@@ -86,7 +91,7 @@ func (n *Node) sendWebhooks() error {
 	return nil
 }
 
-// notLive returns those of some streams for which the edge would tell a viewer so.
+// notLive returns those of some streams for which the edge or packager would tell a viewer so.
 func (n *Node) notLive(_ context.Context, streams []media.StreamID) ([]media.StreamID, error) {
 	live, _, err := n.liveStreams()
 	if err != nil {
@@ -97,7 +102,7 @@ func (n *Node) notLive(_ context.Context, streams []media.StreamID) ([]media.Str
 	}), nil
 }
 
-// originsGone reports whether the edge takes all of some origins for dead, and would call a stream that it does not know not live.
+// originsGone reports whether the edge or packager takes all of some origins for dead, and would call a stream that it does not know not live.
 func (n *Node) originsGone(_ context.Context, origins []string) (bool, error) {
 	anyAlive := slices.ContainsFunc(n.fleet.View().Alive, func(m fleet.Member) bool { return slices.Contains(origins, m.Name) })
 	return !anyAlive && n.lowest().Ready() && n.doubt(media.StreamID{}) == nil, nil
@@ -136,6 +141,9 @@ func (n *Node) webhookWarnings() (warnings []string) {
 	stats := n.webhooks.Stats()
 	if stats.Problem != nil {
 		warnings = append(warnings, fmt.Sprintf("%d webhooks are waiting to be sent again: %v", stats.Pending, stats.Problem))
+	}
+	if stats.Outvoted && stats.Pending > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d webhooks are waiting until this origin reaches the other origins, or most of the voters", stats.Pending))
 	}
 	if stats.DiskProblem != nil {
 		warnings = append(warnings, "it cannot write its webhooks to disk: "+stats.DiskProblem.Error())

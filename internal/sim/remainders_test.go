@@ -6,7 +6,6 @@ import (
 
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/edge/lease"
-	"spillway.example/spillway/internal/ops/webhook"
 )
 
 // These schedules bring about what is left of bugs that are partly fixed.
@@ -18,7 +17,6 @@ func init() {
 	addKnownIssue("a-small-stream-reaches-a-fourth-edge", smallAudienceComesAtOnce, `although three have seats for all`)
 	addKnownIssue("a-nat-bars-a-late-backup", backupIsAwayAsAViewerJoinsThroughANAT, `had no video`)
 	sideEffects["a-nat-bars-a-late-backup"] = longGap
-	addKnownIssue("webhooks-interleave-in-a-split", bothSidesOfASplitSendWebhooks, `cannot follow the event before it`)
 
 	// Only about two seeds in three show these.
 	for _, name := range []string{"a-track-twice-wakes-as-its-edge-dies", "a-small-stream-reaches-a-fourth-edge"} {
@@ -100,33 +98,5 @@ func smallAudienceComesAtOnce(w *world) {
 	time.Sleep(6 * time.Second)
 	if names := w.carriers(id); len(names) > affinity.GroupSize {
 		w.failf("the stream reaches %d edges, although three have seats for all", len(names))
-	}
-}
-
-// bothSidesOfASplitSendWebhooks has a stream that has ended get a sender on each side.
-func bothSidesOfASplitSendWebhooks(w *world) {
-	r := w.receiveWebhooks(false)
-	l, _ := w.smallLayout(seats, 2)
-	l.origins = 2
-	w.start(l)
-	time.Sleep(2 * time.Second)
-	w.sender.leave()
-	time.Sleep(5 * time.Second)
-	w.divide([]*server{w.origins[1], w.edges[1]})
-	time.Sleep(5 * time.Second)
-	both := w.origins
-	for _, origin := range both {
-		w.origins = []*server{origin} // the sender's doors
-		w.publish("?origin=" + origin.name)
-		w.origins = both
-		time.Sleep(10 * time.Second)
-	}
-	live := false
-	for _, event := range r.events {
-		w.step("%s of %s", event.Type, event.Data.Origin)
-		if live == (event.Type == webhook.Started) {
-			w.failf("%s of %s cannot follow the event before it", event.Type, event.Data.Origin)
-		}
-		live = event.Data.Live
 	}
 }

@@ -24,6 +24,10 @@ func init() {
 	schedules["webhooks-brief-senders"] = schedule{webhooksOfBriefSenders, 4}
 	schedules["webhooks-origins-take-turns"] = schedule{webhooksOriginsTakeTurns, 4}
 	schedules["webhooks-past-a-cut-link"] = schedule{webhooksPastACutLink, 4}
+	schedules["webhooks-of-both-sides"] = schedule{webhooksOfBothSides, 20}
+	schedules["webhooks-outlast-their-origin"] = schedule{webhooksOutlastTheirOrigin, 4}
+	schedules["webhooks-beside-packagers"] = schedule{webhooksBesidePackagers, 8}
+	schedules["webhooks-without-the-only-voter"] = schedule{webhooksWithoutTheOnlyVoter, 4}
 }
 
 // receiver is an operator's back end.
@@ -149,6 +153,124 @@ func webhooksAcrossASplit(w *world) {
 	heal()
 	time.Sleep(15 * time.Second)
 	w.expectEvents(r, "started origin-2")
+}
+
+// expectAChain checks that each event can follow the one before it.
+func (w *world) expectAChain(events []webhook.Payload) {
+	live := false
+	for _, event := range events {
+		if w.step("%s of %s %s", event.Type, event.Data.Origin, event.Data.Reason); live == (event.Type == webhook.Started) {
+			w.failf("%s of %s cannot follow the event before it", event.Type, event.Data.Origin)
+		}
+		live = event.Data.Live
+	}
+}
+
+// webhooksOfBothSides has a stream that has ended get a sender on each side of a split, or of a cut between the origins alone. Both reach the receiver.
+func webhooksOfBothSides(w *world) {
+	r := w.receiveWebhooks(oneOf(w, false, true))
+	l, _ := w.smallLayout(seats, 2)
+	l.origins = 2
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	w.sender.leave()
+	time.Sleep(5 * time.Second)
+	heal := func() { w.network.Lost = w.isCut }
+	if oneOf(w, true, true, false) {
+		heal = w.divide([]*server{oneOf(w, w.origins...), oneOf(w, w.edges...)})
+	} else {
+		w.cutLink(w.origins[0], w.origins[1])
+	}
+	time.Sleep(between(w, 0, 10*time.Second))
+	var last *sender
+	both, first := w.origins, between(w, 0, 2)%2
+	for _, origin := range []*server{both[first], both[1-first]} {
+		w.origins = []*server{origin} // the sender's doors
+		last = w.publish("?origin=" + origin.name)
+		w.origins = both
+		time.Sleep(between(w, 3*time.Second, 20*time.Second))
+	}
+	if w.expectAChain(r.events); len(r.events) < 3 {
+		w.failf("neither side has sent its start")
+	}
+	heal()
+	time.Sleep(30 * time.Second)
+	byTime := func(a, b webhook.Payload) int { return a.Timestamp.Compare(b.Timestamp) }
+	if latest := slices.MaxFunc(r.events, byTime); !latest.Data.Live || latest.Data.Origin != both[1-first].name {
+		w.failf("after the heal the receiver goes by %+v", latest)
+	}
+	last.leave()
+	time.Sleep(20 * time.Second)
+	slices.SortFunc(r.events, byTime)
+	w.expectAChain(r.events)
+	if ends := slices.DeleteFunc(r.events, func(e webhook.Payload) bool { return e.Data.Live }); len(ends) != 2 || ends[1].Data.Reason != webhook.Stopped {
+		w.failf("the ends are %+v", ends)
+	}
+}
+
+// webhooksOutlastTheirOrigin has one origin send a start while the other is away. That one is back only after the first has gone.
+func webhooksOutlastTheirOrigin(w *world) {
+	r := w.receiveWebhooks(false)
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.senderQuery = 2, "?origin=origin-1"
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	w.sender.leave()
+	time.Sleep(5 * time.Second)
+	back := oneOf(w, w.kill, w.pause)(w.origins[1])
+	time.Sleep(10 * time.Second)
+	w.sender = w.publish("?origin=origin-1")
+	time.Sleep(5 * time.Second)
+	w.sender.machine.Kill()
+	w.kill(w.origins[0])
+	back()
+	time.Sleep(45 * time.Second)
+	w.expectEvents(r, "started origin-1", "ended origin-1 stopped", "started origin-1", "ended origin-1 origin-lost")
+}
+
+// webhooksBesidePackagers parts the sender's origin from the rest, with a packager that goes on serving its stream. Later that origin hangs alone.
+// The fleet may have no edges.
+func webhooksBesidePackagers(w *world) {
+	r := w.receiveWebhooks(false)
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.relays, l.edges, l.senderQuery = 3, 0, oneOf(w, 0, 2), "?origin=origin-1"
+	w.start(l)
+	packagers := w.newServers("packager", 5, 2)
+	w.frontDoors = append(w.frontDoors, packagers...)
+	for _, packager := range packagers {
+		w.boot(packager)
+	}
+	time.Sleep(5 * time.Second)
+	heal := w.divide([]*server{w.origins[0], packagers[0]})
+	w.side[w.sender.machine.Addr()] = 2
+	time.Sleep(between(w, 20*time.Second, 90*time.Second))
+	heal()
+	time.Sleep(40 * time.Second)
+	w.expectEvents(r, "started origin-1")
+	w.sender.machine.Kill()
+	oneOf(w, w.kill, w.pause)(w.origins[0])
+	time.Sleep(20 * time.Second)
+	w.expectEvents(r, "started origin-1", "ended origin-1 origin-lost")
+}
+
+// webhooksWithoutTheOnlyVoter has a fleet whose nodes name one origin and no voters. The other origin must send when that one hangs.
+func webhooksWithoutTheOnlyVoter(w *world) {
+	r := w.receiveWebhooks(false)
+	configure := w.configure
+	w.configure = func(s *server, config *node.Config) {
+		configure(s, config)
+		config.Join, config.Voters = config.Join[:1], nil
+	}
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.senderQuery = 2, "?origin=origin-1"
+	w.start(l)
+	time.Sleep(5 * time.Second)
+	w.sender.machine.Kill()
+	oneOf(w, w.kill, w.pause)(w.origins[0])
+	w.origins = w.origins[1:]
+	w.publish("?origin=origin-2")
+	time.Sleep(9 * time.Second)
+	w.expectEvents(r, "started origin-1", "takeover origin-2")
 }
 
 // webhooksOriginRestartsInASplit restarts the origin on the side that has most voters, and not the sender.

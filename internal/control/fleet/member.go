@@ -38,9 +38,10 @@ type Member struct {
 	Drained  bool           `json:"d,omitempty"` // it carries no media until it is restarted
 	Size     Size           `json:"s,omitzero"`  // of its edge
 
-	KeepsState    bool `json:"k,omitempty"` // it has a state directory
-	KeepsDiskSets bool `json:"q,omitempty"` // it confirms revocations on more disks than the voters', which release 0.7.1 does not
-	Records       bool `json:"a,omitempty"` // its packager keeps recordings
+	KeepsState     bool `json:"k,omitempty"` // it has a state directory
+	KeepsDiskSets  bool `json:"q,omitempty"` // it confirms revocations on more disks than the voters', which release 0.7.1 does not
+	Records        bool `json:"a,omitempty"` // its packager keeps recordings
+	KeepsHistories bool `json:"w,omitempty"` // it keeps webhooks' histories for origins that are apart, which release 0.7.1 does not
 }
 
 // Two nodes may be given one name, as by a copied configuration. Both are members, and their link addresses tell them apart.

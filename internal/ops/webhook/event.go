@@ -1,7 +1,8 @@
 // Package webhook tells an operator's back end when a stream starts, ends or is taken over.
 //
 // Every origin with a webhook follows the senders of all origins, and works out the same events with the same IDs.
-// The first by name sends them. The others send what it has not, so no event depends on one origin. See journal/webhooks.md.
+// The first by name sends them. The others send what it has not, so no event depends on one origin.
+// Of origins that do not reach each other, only those send that reach most of a panel of nodes. See journal/webhooks.md.
 package webhook
 
 import (

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -59,11 +58,7 @@ func TestAnOriginThatReturnsMuchLaterEndsNoStreamAgain(t *testing.T) {
 	returnAfter(t, maxOldEnds-1)
 }
 
-// See journal/bugs/webhooks-forget-after-an-hour.md.
 func TestAnOriginThatReturnsAfterManyStreamsEndsNoStreamAgain(t *testing.T) {
-	if testkit.ExpectFailure(t, `they send \[\{ID:\w+ Type:stream.ended Reason:origin-lost`) {
-		return
-	}
 	returnAfter(t, maxOldEnds)
 }
 
@@ -83,5 +78,25 @@ func returnAfter(t *testing.T, otherStreams int) {
 	back.adopt(back.now, stayed.changedSince(0))
 	if sent := append(back.see(Report{}), stayed.see(Report{})...); len(sent) > 0 {
 		t.Errorf("they send %+v", sent)
+	}
+}
+
+// An end may wait for as long as a split lasts, while other streams come and go.
+func TestAnEndThatHasWaitedBeyondWhatIsRememberedIsStillSent(t *testing.T) {
+	first := watcher{now: time.UnixMilli(1e6)}
+	first.see(first.newSession("a"))
+	waiting := *first.streams[game]
+	delete(first.streams, game)
+	first.seeOthersComeAndGo(2*maxOldEnds, Report{})
+	first.streams[game] = &waiting
+	first.now = first.now.Add(2 * endedMemory)
+	second := watcher{now: first.now}
+	second.adopt(second.now, first.changedSince(0))
+	for _, pair := range [][2]*watcher{{&first, &second}, {&second, &first}} {
+		pair[0].observe(first.now, survey{began: first.now})
+		pair[1].adopt(first.now, pair[0].changedSince(0))
+	}
+	if sent := second.see(Report{}); len(sent) != 1 || sent[0].Type != Ended {
+		t.Errorf("the origin that forgot last sends %+v", sent)
 	}
 }

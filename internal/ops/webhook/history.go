@@ -21,6 +21,16 @@ type History struct {
 	Settled []string `json:"settled,omitempty"`   // the IDs of those, and of earlier ones
 	OnAirAt int64    `json:"on_air_at,omitempty"` // when any origin last saw Latest's session on air; zero if that is not known
 	Goodbye bool     `json:"goodbye,omitempty"`   // that session has said goodbye
+	// Forgotten is not of this stream. It is the time of the newest end of any that the origins no longer remember.
+	Forgotten int64 `json:"forgotten,omitempty"`
+}
+
+// activeAt returns when the stream last had an event, or was seen on air.
+func (h *History) activeAt() int64 { return max(h.Latest.At, h.OnAirAt) }
+
+// outdated reports whether a history has nothing to send, and nothing newer than an end that has been forgotten.
+func (h *History) outdated(forgotten int64) bool {
+	return len(h.Pending) == 0 && h.activeAt() <= forgotten
 }
 
 func (h *History) name() string { return h.Latest.Airing.Stream.String() }
@@ -96,7 +106,7 @@ func (h *History) events() []Event {
 
 // merge takes in another origin's history.
 func (h *History) merge(other History) {
-	if len(other.Past) == 0 && slices.Contains(other.Settled, other.Latest.ID) { // releases up to 0.7.0 keep no Past
+	if len(other.Past) == 0 && slices.Contains(other.Settled, other.Latest.ID) { // the files of 0.7.0 have no Past
 		h.settle(other.Latest)
 	}
 	for _, id := range other.Settled {
@@ -144,7 +154,7 @@ func (h *History) reconcile() {
 		if !h.isPast(event) {
 			repeats := before.ID != "" && before.sameState(event) && !event.corrects(before, sender)
 			contradicted := i+1 < len(events) && !event.live() && h.rulesOut(events[i+1], event, sender)
-			if repeats || contradicted {
+			if repeats || contradicted || !before.live() && h.overlapsAStart(events[i:]) {
 				continue
 			}
 			if before.ID != "" && event.live() {
@@ -159,6 +169,13 @@ func (h *History) reconcile() {
 		}
 	}
 	h.Pending = kept
+}
+
+// overlapsAStart reports whether some pending events put sessions on air, and the receiver has had a later start with no end before it.
+// Those sessions were on the side of a split that sent nothing. An end would be false, and one that is still on air gets a takeover.
+func (h *History) overlapsAStart(events []Event) bool {
+	i := slices.IndexFunc(events, func(e Event) bool { return !e.live() || h.isPast(e) })
+	return i > 0 && events[i].Type == Started
 }
 
 // rulesOut reports whether a pending end must give way to the event after it.

@@ -147,3 +147,10 @@ func TestTheFileOfTheFirstReleaseOpens(t *testing.T) {
 	showRounds(&restarted, 1799479200, 1799479201, onAirSince(1799479200))
 	expectSent(t, &restarted, 1799479201, 0, "ended 1799479094 sender-lost, started 1799479200")
 }
+
+func TestTheFileOfRelease071Opens(t *testing.T) {
+	var restarted tracker
+	restarted.adopt(time.Unix(946684900, 0), testkit.Must(statefile.File[[]History]{Path: "testdata/webhooks-0.7.1.json", Version: fileVersion}.Load()))
+	showRounds(&restarted, 946684900, 946684920, map[string]Report{"all": {}})
+	expectSent(t, &restarted, 946684920, 0, "started 946684805, ended 946684808 sender-lost")
+}

@@ -14,17 +14,13 @@ import (
 	"spillway.example/spillway/internal/base/statefile"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/peers"
+	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/secret"
-	"spillway.example/spillway/internal/media"
 )
 
 const (
 	reportCall rpc.Method[struct{}, Report] = "webhook-report"
-	// NotLiveCall asks an edge which of some streams it would tell a viewer are not live.
-	NotLiveCall rpc.Method[[]media.StreamID, []media.StreamID] = "not-live"
-	// GoneCall asks an edge whether it takes all of some origins for dead, and sees no sign of a split.
-	GoneCall rpc.Method[[]string, bool] = "origins-gone"
 
 	roundInterval = 500 * time.Millisecond
 	// What a step of a round has found is stale after pauseThreshold. A process that has stood still for as long fetches the histories again.
@@ -33,14 +29,14 @@ const (
 	deliveredMemory = 2 * pauseThreshold
 	// postsAtOnce is the most requests that an origin has open at the receiver.
 	postsAtOnce = 16
-	// witnessEdges are asked to confirm an end while an origin is silent.
-	witnessEdges = 3
 )
 
 // Config is what a Service needs of its origin.
 type Config struct {
 	peers.Peers
-	URL        string // empty if this origin only reports its senders to the others
+	Fleet      Fleet
+	Deposits   *replica.Set[Deposit] // as OpenDeposits has given them
+	URL        string                // empty if this origin only reports its senders to the others
 	Ring       *secret.Ring
 	StatePath  string // empty if it keeps nothing on disk
 	FormerPath string // where it kept its state before, or empty
@@ -57,15 +53,20 @@ type Service struct {
 	client   *http.Client
 	file     statefile.File[[]History]
 	disk     statefile.Health
+	deposits *replica.Shared[Deposit]
 
 	// Only Run uses these.
 	followed  map[string]*uint64 // the origins with the same receiver that answered in the last round, and the version that each has been sent
 	lastWrite *write
+	contacts  map[string]contact
+	partedAt  time.Time // when a packager last seemed to be beyond a split
+	apartAt   time.Time // when a round last missed an origin
 
 	mu        sync.Mutex
 	tracker   tracker
+	deposited map[string]uint64 // the version that each node of the panel has been left
 	rank      int
-	stored    uint64    // the version up to which events may be sent
+	stored    uint64    // the version up to which events may be sent; zero on the side of a split that sends none
 	roundAt   time.Time // when a round last finished a step
 	ranAt     time.Time // when the process was last seen to run
 	paused    bool      // it has stood still since the last step
@@ -78,13 +79,14 @@ type Service struct {
 type Stats struct {
 	Pending                    int
 	Delivered, Failed, Dropped uint64
+	Outvoted                   bool  // it reaches neither all origins nor most of the panel, so its events wait
 	Problem                    error // of the latest attempt, while events are pending
 	DiskProblem                error
 }
 
 // New reads what an earlier process has left, and makes the origin answer the others.
 func New(config Config) (*Service, error) {
-	s := &Service{config: config, client: newClient(config.Host), delivered: map[string]time.Time{}, roundAt: time.Now(), ranAt: time.Now()}
+	s := &Service{config: config, client: newClient(config.Host), delivered: map[string]time.Time{}, deposited: map[string]uint64{}, roundAt: time.Now(), ranAt: time.Now()}
 	if config.URL != "" {
 		s.receiver, s.file = eventID(config.URL), statefile.File[[]History]{Path: config.StatePath, Version: fileVersion}
 	}
@@ -96,6 +98,8 @@ func New(config Config) (*Service, error) {
 	if err := s.moveFormerFile(); err != nil {
 		config.Log.Warn("unsent webhooks could not be moved to the state directory", "error", err)
 	}
+	s.adoptDeposits(config.Deposits.All())
+	s.deposits = replica.Share(config.Deposits, config.Peers, depositsName, s.adoptDeposits)
 	reportCall.Handle(config.Calls, s.report)
 	historyCall.Handle(config.Calls, s.page)
 	shareCall.Handle(config.Calls, s.adopt)
@@ -136,9 +140,12 @@ func ticks(ctx context.Context, interval time.Duration) func(yield func() bool) 
 func (s *Service) round(ctx context.Context) {
 	found, origins, knowsFleet := survey{began: time.Now(), self: s.config.Name}, s.config.Running(fleet.Origin), s.config.KnowsFleet()
 	found.reports = peers.Call(ctx, s.config.Peers, origins, reportCall, struct{}{})
-	rank, delivered := s.followOthers(ctx, found.reports)
-	if found.whole = knowsFleet && len(found.reports) == len(origins); !found.whole {
-		s.askEdges(ctx, &found, peers.Silent(origins, found.reports))
+	rank, fellows, delivered := s.followOthers(ctx, found.reports)
+	silent := peers.Silent(origins, found.reports)
+	s.noteContacts(found)
+	// The side that sends no events cannot tell what has become of the other's streams, whatever its witnesses say.
+	if found.whole = knowsFleet && len(silent) == 0; !found.whole && !s.Stats().Outvoted {
+		s.askWitnesses(ctx, &found, silent)
 	}
 	if time.Since(found.began) > roundInterval/2 { // its own senders may have changed meanwhile
 		found.reports[s.config.Name] = s.config.Senders()
@@ -147,13 +154,31 @@ func (s *Service) round(ctx context.Context) {
 		s.tracker.observe(now, found)
 		s.tracker.noteDelivered(now, delivered)
 	})
-	if observed {
-		stored := s.store(ctx)
-		s.step(ctx, func(time.Time) {
-			s.rank, s.stored = rank, stored
-			s.startDue(ctx)
-		})
+	if !observed {
+		return
 	}
+	stored, sharedWith := s.store(ctx)
+	maySend := s.maySend(ctx, knowsFleet && sharedWith == fellows, silent)
+	s.step(ctx, func(time.Time) {
+		if s.rank, s.stored, s.stats.Outvoted = rank, stored, !maySend; !maySend {
+			s.stored = 0
+		}
+		s.startDue(ctx)
+	})
+}
+
+// maySend reports whether no origin can be sending events that this one does not know of, or without knowing of this one's.
+// Shared says that every origin has its events, except perhaps the silent.
+func (s *Service) maySend(ctx context.Context, shared bool, silent []string) bool {
+	if shared && len(silent) == 0 {
+		if time.Since(s.apartAt) < deliveredMemory {
+			go s.consultPanel(ctx, nil) // it is not to keep events as pending that have since been delivered
+		}
+		return true
+	}
+	s.apartAt = time.Now()
+	running := slices.DeleteFunc(slices.Clone(silent), s.config.Fleet.Stopped)
+	return s.consultPanel(ctx, silent) || shared && len(running) == 0
 }
 
 // step acts on what a round's calls have brought, with mu held. It reports false, and does not act, if they are stale or were cut short.
@@ -195,8 +220,8 @@ func (s *Service) watchOwnSenders(ctx context.Context) {
 }
 
 // followOthers takes note of the other origins that send to the same receiver.
-// It returns how many of them send before this one, and the IDs that they have delivered.
-func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (rank int, delivered map[string]bool) {
+// It returns how many of them send before this one, how many there are, and the IDs that they have delivered.
+func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (rank, fellows int, delivered map[string]bool) {
 	followed := map[string]*uint64{}
 	delivered = map[string]bool{}
 	var fetches sync.WaitGroup
@@ -211,7 +236,7 @@ func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (
 				followed[origin] = cmp.Or(shared, new(uint64))
 			}
 		})
-		if origin < s.config.Name {
+		if fellows++; origin < s.config.Name {
 			rank++
 		}
 		for _, id := range report.Delivered {
@@ -220,41 +245,7 @@ func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (
 	}
 	fetches.Wait()
 	s.followed = followed
-	return rank, delivered
-}
-
-// askEdges asks a few edges about the streams that are missing from a round's reports, and about the origins that gave none.
-func (s *Service) askEdges(ctx context.Context, found *survey, silent []string) {
-	s.mu.Lock()
-	missing := s.tracker.missing(time.Now())
-	s.mu.Unlock()
-	if len(missing) == 0 {
-		return
-	}
-	alive := s.config.Members().Alive
-	for _, m := range alive {
-		if slices.Contains(silent, m.Name) {
-			found.cutOff = append(found.cutOff, m.Name)
-		}
-	}
-	edges := witnesses(alive)
-	var gone map[string]bool
-	var both sync.WaitGroup
-	both.Go(func() { gone = peers.Call(ctx, s.config.Peers, edges, GoneCall, silent) })
-	for _, streams := range peers.Call(ctx, s.config.Peers, edges, NotLiveCall, missing[:min(len(missing), pageEvents)]) {
-		found.notLive = append(found.notLive, streams...)
-	}
-	both.Wait()
-	found.silentGone = slices.Contains(slices.Collect(maps.Values(gone)), true)
-	found.othersGone = found.silentGone && s.config.KnowsFleet()
-}
-
-// witnesses returns the names of a few edges. Packagers would not do, since they cannot tell a split from a death.
-func witnesses(alive []fleet.Member) (names []string) {
-	for _, m := range fleet.Sample(slices.DeleteFunc(slices.Clone(alive), func(m fleet.Member) bool { return !m.Has(fleet.Edge) }), witnessEdges) {
-		names = append(names, m.Name)
-	}
-	return names
+	return rank, fellows, delivered
 }
 
 // startDue is called with mu held.

@@ -35,11 +35,11 @@ type write struct {
 	err     error // it is set before done is closed
 }
 
-// store passes what has changed to the disk and to the followed origins, and returns the version that may now be sent.
+// store passes what has changed to the disk and to the followed origins, and returns its version and how many origins have that.
 // Whichever of them fails gets it in a later round.
-func (s *Service) store(ctx context.Context) uint64 {
+func (s *Service) store(ctx context.Context) (version uint64, sharedWith int) {
 	s.mu.Lock()
-	version := s.tracker.version
+	version = s.tracker.version
 	s.mu.Unlock()
 	var all sync.WaitGroup
 	for origin, shared := range s.followed {
@@ -51,7 +51,12 @@ func (s *Service) store(ctx context.Context) uint64 {
 	}
 	s.save(version)
 	all.Wait()
-	return version
+	for _, shared := range s.followed {
+		if *shared == version {
+			sharedWith++
+		}
+	}
+	return version, sharedWith
 }
 
 func (s *Service) changedSince(version uint64) []History {
@@ -104,9 +109,16 @@ func (s *Service) moveFormerFile() error {
 
 // share sends histories to an origin, and reports whether it took them all.
 func (s *Service) share(ctx context.Context, origin string, histories []History) bool {
+	return inPages(histories, func(page []History) bool {
+		return len(peers.Call(ctx, s.config.Peers, []string{origin}, shareCall, page)) > 0
+	})
+}
+
+// inPages sends histories a page at a time, until that fails, and reports whether all have gone.
+func inPages(histories []History, send func(page []History) bool) bool {
 	for len(histories) > 0 {
 		page := firstPage(histories)
-		if len(peers.Call(ctx, s.config.Peers, []string{origin}, shareCall, page)) == 0 {
+		if !send(page) {
 			return false
 		}
 		histories = histories[len(page):]

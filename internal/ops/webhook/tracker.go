@@ -2,6 +2,7 @@ package webhook
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -44,10 +45,11 @@ type stream struct {
 
 // tracker turns the origins' reports into events, and holds those until they are delivered. It does no I/O.
 type tracker struct {
-	streams  map[media.StreamID]*stream
-	version  uint64    // it rises with each change that is to be stored
-	markedAt time.Time // when the streams on air last counted as changed
-	dropped  uint64    // events that were given up
+	streams   map[media.StreamID]*stream
+	version   uint64    // it rises with each change that is to be stored
+	markedAt  time.Time // when the streams on air last counted as changed
+	forgotten int64     // the time of the newest end whose history has been deleted, here or at another origin
+	dropped   uint64    // events that were given up
 }
 
 func (t *tracker) touch(s *stream) {
@@ -71,9 +73,9 @@ type survey struct {
 	self    string            // this origin's name. Its report is new, and the others' may be as old as the round
 	reports map[string]Report // of the origins that answered, by name
 	whole   bool              // no other origin can be running
-	// Otherwise it may be this origin that is cut off, and edges must confirm an end.
-	notLive    []media.StreamID // an edge would tell viewers that these are not live
-	silentGone bool             // an edge takes the origins that did not answer for dead, and sees no sign of a split
+	// Otherwise it may be this origin that is cut off, and witnesses must confirm an end.
+	notLive    []media.StreamID // a witness would tell viewers that these are not live
+	silentGone bool             // a witness takes the origins that did not answer for dead, and sees no sign of a split
 	othersGone bool             // and this origin has met all that there are
 	cutOff     []string         // the origins that did not answer, although gossip shows them alive
 }
@@ -148,6 +150,7 @@ func (t *tracker) forget(longEnded []*stream) {
 		s.Past, s.Settled = s.Past[max(0, len(s.Past)-1):], s.Settled[max(0, len(s.Settled)-1):]
 		if place >= maxOldEnds {
 			delete(t.streams, s.Latest.Airing.Stream)
+			t.forgotten = max(t.forgotten, s.Latest.At)
 		}
 	}
 }
@@ -227,7 +230,9 @@ func (t *tracker) missing(now time.Time) (ids []media.StreamID) {
 func (t *tracker) changedSince(version uint64) (changed []History) {
 	for _, s := range t.streams {
 		if s.version > version {
-			changed = append(changed, s.clone())
+			history := s.clone()
+			history.Forgotten = t.forgotten
+			changed = append(changed, history)
 		}
 	}
 	slices.SortFunc(changed, func(a, b History) int { return cmp.Compare(a.name(), b.name()) })
@@ -236,7 +241,19 @@ func (t *tracker) changedSince(version uint64) (changed []History) {
 
 // adopt merges in the histories from its disk, or from another origin.
 func (t *tracker) adopt(now time.Time, histories []History) {
+	known := t.forgotten
 	for _, other := range histories {
+		t.forgotten = max(t.forgotten, other.Forgotten)
+	}
+	// An origin that has been away may have a stream on air whose end the others have sent, and have since forgotten.
+	// One that was not away has forgotten up to there by itself, and keeps the streams that still await their ends.
+	if t.forgotten > known {
+		maps.DeleteFunc(t.streams, func(_ media.StreamID, s *stream) bool { return s.activeAt() > known && s.outdated(t.forgotten) })
+	}
+	for _, other := range histories {
+		if t.streams[other.Latest.Airing.Stream] == nil && other.outdated(t.forgotten) && other.activeAt() > other.Forgotten {
+			continue
+		}
 		s := t.stream(other.Latest.Airing.Stream)
 		t.change(now, s, func() { s.merge(other) })
 	}

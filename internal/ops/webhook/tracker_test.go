@@ -115,10 +115,14 @@ func deliverAtRandom(t *testing.T, excused func(event Event, received []Event) b
 	}
 }
 
-// isNeedless reports whether the receiver already has an event's state for its time, or the event is an end that the next one rules out.
+// isNeedless reports whether the receiver already has an event's state for its time, or the next one rules the event out.
+// That is so for an end before any but a start, and for a start before another.
 func isNeedless(event Event, received []Event) bool {
 	next, _ := slices.BinarySearchFunc(received, event, byTime)
-	return received[next-1].sameState(event) || !event.live() && next < len(received) && received[next].Type != Started
+	if received[next-1].sameState(event) || next == len(received) {
+		return received[next-1].sameState(event)
+	}
+	return !event.live() && received[next].Type != Started || event.live() && !received[next-1].live() && received[next].Type == Started
 }
 
 func TestAnOutageThatNoOriginSawEndsTheStreamOnceAnEdgeRulesOutTheOthers(t *testing.T) {
