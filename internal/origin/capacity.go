@@ -80,10 +80,10 @@ func (c *capacity) note(now mono.Time, sample loadSample, senders []*demand) (su
 	}
 	overflow := sustained >= fullLoad && sample.overflow
 	switch newest := len(senders) - 1; {
+	case c.floodAt == now: // this goes first, since the sample before may have held only the beginning of the flood
+		surplus = misfits(senders, loadAfterFlood, func(d *demand) cost { return cost{serial: d.latest.serial} }, mayClose)
 	case (overflow || sustained >= saturatedLoad) && total.load() >= excessLoad:
 		surplus = misfits(senders, fullLoad, (*demand).cost, mayClose)
-	case c.floodAt == now:
-		surplus = misfits(senders, loadAfterFlood, func(d *demand) cost { return cost{serial: d.latest.serial} }, mayClose)
 	// The first estimates of a flood's senders are low, so those that stayed may leave too little time to drain its backlog.
 	case sustained >= saturatedLoad && c.floodAt != 0 && now.Sub(c.floodAt) < drainTime && total.serial > loadAfterFlood:
 		surplus = misfits(senders, loadAfterFlood, func(d *demand) cost { return cost{serial: d.cost().serial} }, mayClose)

@@ -157,3 +157,23 @@ func TestWhenSendersRaiseTheirBitratesOnlyTheNewestThatDoNotFitAreClosed(t *test
 		}
 	}
 }
+
+// The sample in which a flood begins saturates the origin too, and its estimates are low.
+func TestAFloodIsCutDownAtOnceThoughItsFirstEstimatesWereLow(t *testing.T) {
+	var c capacity
+	now, senders := mono.Start, make([]*demand, 16)
+	for i := range senders {
+		senders[i] = &demand{offeredAt: now}
+	}
+	var surplus []int
+	for _, share := range []float64{0.06, 0.14} {
+		for _, d := range senders {
+			d.advance(senderUsage{events: d.usage.events + int64(share/modelEventCost)})
+		}
+		now = now.Add(loadSampleEvery)
+		surplus = c.note(now, loadSample{load: 1, period: loadSampleEvery, cores: 1, perEvent: cost{modelEventCost, modelEventCost}}, senders)
+	}
+	if kept := len(senders) - len(surplus); kept != 4 {
+		t.Errorf("%d senders stay, of which each takes 14%% of the processor", kept)
+	}
+}

@@ -24,17 +24,16 @@ type knownIssue struct {
 
 // knownIssues are those of docs/known-issues.md.
 var knownIssues = map[string]knownIssue{
-	"requests-fill-the-path":           {"collapse-requests", `a gap over 3s`, 1, 3},
-	"movers-overflow-the-path":         {"collapse-movers", `a gap over 1s`, 1, 100},
-	"movers-overfill-an-unknown-path":  {"cold-movers", `and then sent away`, 1, 5},
-	"a-brief-narrowing-darkens-a-few":  {"narrows-briefly", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
-	"a-limit-outlasts-its-cause":       {"narrows-briefly", `P4: told "measuring"`, 1, 10},
-	"a-sudden-kickoff-is-refused":      {"sudden-kickoff", `P4: told "measuring"`, 1, 20},
-	"a-shaped-path-overflows-again":    {"long-token-bucket", `still seated and sent away`, 1, 10},
-	"a-flood-at-an-empty-edge":         {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 40},
-	"a-flood-is-not-always-carried":    {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 281, 1500},
-	"a-flood-is-refused-early":         {"flood-bits", `refused with room to spare`, 10, 50},
-	"a-flood-of-senders-delays-others": {"origin-overflows", `P6: over 1 s behind live|a gap over 1s`, 26, 1500},
+	"requests-fill-the-path":          {"collapse-requests", `a gap over 3s`, 1, 3},
+	"movers-overflow-the-path":        {"collapse-movers", `a gap over 1s`, 1, 100},
+	"movers-overfill-an-unknown-path": {"cold-movers", `and then sent away`, 1, 5},
+	"a-brief-narrowing-darkens-a-few": {"narrows-briefly", `P4: neither a picture|P5 or P6: a long gap`, 1, 10},
+	"a-limit-outlasts-its-cause":      {"narrows-briefly", `P4: told "measuring"`, 1, 10},
+	"a-sudden-kickoff-is-refused":     {"sudden-kickoff", `P4: told "measuring"`, 1, 20},
+	"a-shaped-path-overflows-again":   {"long-token-bucket", `still seated and sent away`, 1, 10},
+	"a-flood-at-an-empty-edge":        {"cold-flood", `P4: neither a picture|P5 or P6: a long gap`, 1, 40},
+	"a-flood-is-not-always-carried":   {"flood-packets", `P5 or P6: a long gap|refused with room to spare|frames delivered fell`, 281, 1500},
+	"a-flood-is-refused-early":        {"flood-bits", `refused with room to spare`, 10, 50},
 }
 
 const (

@@ -140,6 +140,15 @@ func (c *Cursor) Stale(now mono.Time, f *media.Frame, transit time.Duration) boo
 	return layer.lateness(now, f.Position)+transit >= limit && c.canSkip(layer, f.Position)
 }
 
+// HeldAbove returns the part of a frame's lateness that is not to count against its repair. A feed that is late
+// brings the next keyframe just as late, so giving the frame up gains nothing, and the repair keeps leastShare.
+func (c *Cursor) HeldAbove() time.Duration {
+	if c.track == nil || c.track.newest.Load() == nil {
+		return 0
+	}
+	return max(c.track.newest.Load().delayed-(lastRepair-leastShare), 0)
+}
+
 // Lateness returns how far behind the sender a frame that has been taken is by now. It is zero unless the viewer was live.
 func (c *Cursor) Lateness(now mono.Time, f *media.Frame) time.Duration {
 	if !c.caughtUp || c.publication == nil || f.Position < c.joined {

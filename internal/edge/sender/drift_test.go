@@ -91,3 +91,21 @@ func TestAtHeavyLossNoMovingPictureRunsLate(t *testing.T) {
 		}
 	}
 }
+
+// The feed falls over a second behind, as it does when a flood of senders reaches the origin.
+func TestAFrameThatTheFeedHasHeldUpIsRepairedOnAGoodLink(t *testing.T) {
+	v, key := lateViewer()
+	v.link = fastLink()
+	var now mono.Time
+	for n := time.Duration(1); n <= 12; n++ {
+		now = mono.Start.Add(time.Second + n*200*ms)
+		v.shared.Source.Frame(now, game, &media.Frame{Codec: media.VP8, Position: 1 + media.Ticks(time.Second+n*100*ms), Payloads: [][]byte{{1}}})
+		v.Follow()
+		v.gather(now)
+		v.send(now, new(nowhere))
+	}
+	before := v.shard.repairs.Load()
+	if v.resend(now.Add(50*ms), &v.streams[0], key+31); v.shard.repairs.Load() == before {
+		t.Error("a packet that was lost 50 ms ago was given up")
+	}
+}

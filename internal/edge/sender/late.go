@@ -28,7 +28,7 @@ func (tx *Sender) sharesDelay() bool {
 // repairable returns the frame of a packet, or nil if that is no longer to be repaired.
 // Where there is no room, a stale frame is given up just as it would be if it were yet to be sent. So it is if the picture is drifting.
 func (tx *Sender) repairable(now mono.Time, s *stream, seq uint16) *media.Frame {
-	f, transit := s.video.FrameOf(seq), tx.link.Transit(media.MaxPayload)
+	f, transit := s.video.FrameOf(seq), tx.link.Transit(media.MaxPayload)-s.frames.HeldAbove()
 	if f == nil || s.drift.forgoes(f) {
 		return nil
 	}
