@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -77,4 +78,11 @@ func (c caller) left() token.Ticket {
 		return token.Ticket{}
 	}
 	return c.ticket
+}
+
+// comesFrom reports whether the caller's ticket is of edges that are members, or lately were.
+func (c caller) comesFrom(members *fleet.View) bool {
+	_, seated := members.Find(c.ticket.Edge)
+	_, played := members.Find(c.ticket.Played.Edge)
+	return seated && played
 }

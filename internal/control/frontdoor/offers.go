@@ -114,7 +114,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if err := d.checkOwner(r, &caller, request.Offer); err != nil {
 		return err
 	}
-	request.Moved, request.Replaces = caller.moved(), caller.replaces
+	request.Moved, request.Replaces, request.Vouched = caller.moved(), caller.replaces, caller.comesFrom(d.config.Members())
 	if caller.replaces != "" {
 		caller.prefer = d.holderOf(r.Context(), caller.replaces, caller.ticket)
 	}

@@ -13,11 +13,12 @@ const (
 	maxEarlier = 16
 )
 
-// history is what an edge remembers of a stream's earlier publications. It is immutable.
+// history is what an edge remembers of a stream's earlier publications. It is immutable, but for the stamps, which they all share.
 type history struct {
 	stream  media.StreamID
 	earlier []earlier // oldest first
 	backlog backlog   // of the last that had video
+	stamps  *stamps
 }
 
 type earlier struct {
@@ -44,5 +45,5 @@ func (s *Store) historyOf(id media.StreamID) history {
 	if i := slices.IndexFunc(s.histories, func(h history) bool { return h.stream == id }); i >= 0 {
 		return s.histories[i]
 	}
-	return history{stream: id, backlog: unknownBacklog}
+	return history{stream: id, backlog: unknownBacklog, stamps: new(stamps)}
 }

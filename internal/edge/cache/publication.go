@@ -93,6 +93,7 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 	p.liveAt.Store(max(liveAt, int64(now.Add(-f.Age))))
 	p.sureAt.Store(max(p.sureAt.Load(), int64(now.Add(-f.Age-f.Doubt))))
 	if f.Track != media.Audio {
+		p.history.stamps.add(f.Position)
 		p.pictured = max(p.pictured, f.Position)
 		p.tracks[f.Track].trail(now, p.pictured-f.Position)
 	}

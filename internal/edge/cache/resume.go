@@ -32,6 +32,7 @@ type resumption struct {
 	shift   media.Position // added to all that the viewer is told
 
 	seen, heard media.Sighting // its last video and audio frames, if it has named them
+	vouched     bool           // its ticket shows that it comes from an edge of which this side knows
 	unplaced    bool           // it has yet to be put on the timeline
 
 	migrated *Place   // nil unless the session has come from another edge
@@ -46,6 +47,9 @@ func (c *Cursor) Recall(seen, heard media.Sighting) {
 	c.seen, c.heard = seen, heard
 	c.unplaced = c.unplaced || seen.Name != 0 || heard.Name != 0
 }
+
+// Vouch says that the viewer comes from an edge that this one's fleet knows of, so that a split between the two would be noticed.
+func (c *Cursor) Vouch() { c.vouched = true }
 
 // Resume puts a mover on the timeline if it can, which its audio waits for. Next does that too, so only a viewer that takes no video needs this.
 func (c *Cursor) Resume() { c.placed() }
@@ -64,7 +68,7 @@ func (c *Cursor) placed() bool {
 	}
 	after, video, audio := c.unshift(sawThis), c.playedUpTo(c.seen, media.H264), c.playedUpTo(c.heard, media.Opus)
 	switch {
-	case c.nameless() && (p.mayHaveRival(c.came) || c.migrated == nil && p.disowns(after)):
+	case c.nameless() && (p.mayHaveRival(c.came) || c.migrated == nil && !p.owns(after, c.vouched)):
 		video = c.byTime(media.Sighting{})
 		audio = video
 	case c.nameless(): // openingKey orders its video by time
@@ -93,19 +97,17 @@ func (p *Publication) mayHaveRival(came mono.Time) bool {
 	return at != 0 && came.Sub(at) < rivalLife
 }
 
-// disowns reports whether a timestamp lies among the frames at hand, and stems from none of them. That is the only sign of a side
-// that this one has never heard of. A drain's timestamp lies a fixed time past a frame.
-func (p *Publication) disowns(after media.Position) (among bool) {
-	for _, layer := range p.Layers() {
-		for _, position := range []media.Position{after, after - handOverLead, after - media.GuessedLead} {
-			if f := layer.reaching(position); f != nil && f.Position == position {
-				return false
-			}
-		}
-		next := layer.reaching(after - media.GuessedLead)
-		among = among || next != nil && layer.at(next.number-1) != nil
+// owns reports whether a timestamp is known to be of this side of any split, since the edge may never have heard of the other.
+// That is so if it stems from a frame that the edge has had. A drain's timestamp lies a fixed time past such a frame.
+// For a viewer who is vouched for, it is enough that the frames at hand do not show otherwise.
+func (p *Publication) owns(after media.Position, vouched bool) bool {
+	if slices.ContainsFunc([]media.Position{after, after - handOverLead, after - media.GuessedLead}, p.history.stamps.has) {
+		return true
 	}
-	return among
+	return vouched && !slices.ContainsFunc(p.Layers(), func(layer *Track) bool {
+		next := layer.reaching(after - media.GuessedLead)
+		return next != nil && layer.at(next.number-1) != nil
+	})
 }
 
 // unshift sets the viewer's shift, and returns the position of its timestamp.

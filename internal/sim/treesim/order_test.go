@@ -227,8 +227,13 @@ func TestATimestampThatFallsOnNoFrameIsTakenForAnotherSides(t *testing.T) {
 }
 
 func TestATimestampFromAnUnknownSideWithAnotherClockRepeatsNothing(t *testing.T) {
+	eachSeed(t, 20, func(w *world) { w.crossUnnoticed(time.Minute) })
+}
+
+// The second encoder is 62.5 pictures late, so this skew puts both sides on the same ticks.
+func TestATimestampFromAnUnknownSideThatFallsOnAFrameRepeatsNothing(t *testing.T) {
 	if !testkit.ExpectFailure(t, "a viewer on edge-1 got a frame again") {
-		eachSeed(t, 20, func(w *world) { w.crossUnnoticed(time.Minute) })
+		eachSeed(t, 20, func(w *world) { w.crossUnnoticed(-stockEncoder.interval / 2) })
 	}
 }
 
