@@ -18,6 +18,10 @@ func init() {
 	addKnownIssue("a-takeover-skips-the-default-trail", withDefaultTrail(stockStandbyTakesOver), `a gap over 3s`)
 	addKnownIssue("a-drain-skips-the-default-trail", withDefaultTrail(loneSendersOriginDrains), `a gap over 3s`)
 	schedules["lone-senders-origin-drains"] = schedule{loneSendersOriginDrains, 5}
+	schedules["default-trail-obs-origin-drains"] = schedule{withDefaultTrail(func(w *world) {
+		w.sendersAreOBS = true
+		loneSendersOriginDrains(w)
+	}), 5}
 }
 
 // loneSendersOriginDrains has a stream's only sender publish again at another origin. Like a stock encoder, it gives no resume=.

@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/binary"
 	"hash/crc32"
+	"io"
+	"net/http"
 	"strconv"
 	"strings"
 	"time"
@@ -119,6 +121,9 @@ func (w *world) publishAs(id media.StreamID, query string) *sender {
 			return machine.Wire(loop.Do, loop.Post, receiver)
 		}},
 	}
+	if client := config.Signaller.Client; w.sendersAreOBS {
+		client.Transport = asOBS{client.Transport}
+	}
 	for layer, faults := range w.layout.encoders {
 		s.encoders[layer].encoderFaults = faults
 		config.Layers = append(config.Layers, publish.Layer{
@@ -180,3 +185,15 @@ func (s *sender) Published(origin string) { s.origin = origin }
 func (s *sender) Lost(err error)          { s.world.log.Info("the sender lost its session", "error", err) }
 func (s *sender) NACKed(int)              {}
 func (s *sender) Sent(int)                {}
+
+// asOBS gives offers the marks of one output of OBS: its name, its library's, and an SSRC that it keeps.
+type asOBS struct{ http.RoundTripper }
+
+func (o asOBS) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r = r.Clone(r.Context()); r.Method == http.MethodPost {
+		offer := strings.NewReplacer("\no=", "\no=rtc ", "\nt=0 0\r\n", "\nt=0 0\r\na=ssrc:3173328940 cname:obs\r\n").Replace(string(must(io.ReadAll(r.Body))))
+		r.Body, r.ContentLength = io.NopCloser(strings.NewReader(offer)), int64(len(offer))
+	}
+	r.Header.Set("User-Agent", "Mozilla/5.0 (OBS-Studio/32.0.1; Linux; en-US)")
+	return o.RoundTripper.RoundTrip(r)
+}

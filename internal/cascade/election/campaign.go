@@ -238,7 +238,7 @@ func (s *Sender) Approach(now mono.Time) (waits bool) {
 		c.bidsAhead, s.origin.feeds.Catalog.NewsForChildren = true, true
 	}
 	// After a restart without a goodbye, the last frames may still be on their way. A sender with a trail loses its first keyframe anyway.
-	restarted := !s.contest.Ended && !s.candidate.Resumes(now) && s.rank.Trail.OrDefault() == 0 &&
+	restarted := !s.contest.Ended && !s.candidate.Resumes(now) && !s.candidate.MayTrail() &&
 		s.rank.Priority == s.contest.Source.Priority && s.source().SenderAt.Add(splice.UnknownLag) > shownUntil
 	overlaps := s.approaches(now) || restarted || s.contest.Ended && !s.candidate.MayStartAt(now, now)
 	return overlaps && now.Sub(c.approachedAt) < s.origin.timing.LongestApproach && now.Sub(shownUntil) <= splice.UnknownLag
@@ -248,7 +248,7 @@ func (s *Sender) Approach(now mono.Time) (waits bool) {
 // One that may trail is not held back, since its first keyframe will be skipped anyway.
 func (s *Sender) approaches(now mono.Time) bool {
 	return now.Sub(s.campaign.approachedAt) < s.origin.timing.ApproachLife && s.arrivals.frameAt == 0 && s.state != ended &&
-		!s.contest.Ended && s.contest.delivering(now) && !s.outranked(now) && s.displaces(now, 0) && s.rank.Trail.OrDefault() == 0
+		!s.contest.Ended && s.contest.delivering(now) && !s.outranked(now) && s.displaces(now, 0) && !s.candidate.MayTrail()
 }
 
 // holdOffAir keeps a frame of a sender that is off the air. Only each layer's latest group is kept.

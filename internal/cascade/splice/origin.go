@@ -145,6 +145,9 @@ func (c *Candidate) Aired() bool { return c.aired }
 // Every change of sender skips that much.
 func (c *Candidate) Trail() time.Duration { return c.trail }
 
+// MayTrail reports whether a takeover by the sender skips a stated or a default trail. It needs no frame to tell.
+func (c *Candidate) MayTrail() bool { return c.Source.trailBehind(c.tail.Source) > 0 }
+
 // Measured returns how much later than the sender on air this one has been seen to bring the same frames, or zero.
 func (c *Candidate) Measured() time.Duration { return c.measured }
 

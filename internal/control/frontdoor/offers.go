@@ -1,6 +1,7 @@
 package frontdoor
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -55,6 +56,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	rank.OwnEncoder = rank.OwnEncoder || !rank.StandsBy && sentByBrowser(r, offer)
+	rank.Twins = cmp.Or(rank.Twins, sourceOf(r, offer))
 	came := mono.Now()
 	message, err := d.checkLastSession(r.Context(), signal.PublishRequest{Stream: id, Rank: rank})
 	if err != nil {

@@ -105,6 +105,20 @@ func TestARestartedEncoderWaitsOnlyForItsTrail(t *testing.T) {
 	})
 }
 
+// It gives no resume= and states no trail, but its sessions share a name, as the gateway's do, and those of OBS or of one browser's track.
+func TestARestartOfTheSameSourceWaitsForNoTrail(t *testing.T) {
+	eachSeed(t, 40, func(w *world) {
+		w.delay = everywhere(40 * time.Millisecond)
+		rank := pick(w, []signal.Rank{plain, backup})
+		rank.Twins = "one track"
+		s, _ := w.twoEncoders(pick(w, []encoding{stockEncoder, browser}), [2]signal.Rank{rank}, signal.Trail{})
+		s.leave(w.seed%2 == 0)
+		s.prefer, s.dialAt = pick(w, w.origins), w.now.Add(w.upTo(400*time.Millisecond))
+		gap := w.measure(10 * time.Second).stall
+		w.require(gap < 1500*time.Millisecond, "the video froze for %v", gap)
+	})
+}
+
 func TestOneEncodersStandbyWaitsForNoDefaultTrail(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
 		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
