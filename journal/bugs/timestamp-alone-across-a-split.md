@@ -18,12 +18,22 @@ It also does if the timestamp lies among its own frames and falls on none, since
 
 **Cost.** Such a client waits that much longer, also if the other side is only a dead machine. So does one that moves while it is still catching up after a join, since those frames get timestamps of their own.
 
-**The limit.** An edge that lists every voter, and has never heard of the other side, has only the timestamp to go by. That says nothing if it falls on a frame by chance, which at 30 frames a second is 1 in 1,500.
-Nor does it if the origins' clocks are seconds apart, or the edge has only just fetched the stream. The offer is then the same as that of an ordinary failover.
-So only a skip at every nameless failover could cover it, which would add 2.5 s to each and break P4 in plain use.
+**Not knowing now counts against the mover.** A timestamp from an origin whose clock was seconds apart lay among no frames, and so passed for an ordinary failover. So did any at an edge that had only just fetched the stream.
+The edge now skips the trail unless it has a sign that the mover is of its own side. One sign is a ticket whose edges the door knows, since a split from those would be noticed. The other is a timestamp of a frame that the edge has had.
+The cache keeps frames for only 3 s, so the edge keeps 1,536 timestamps for each stream, across publications. That costs 6 kB a stream.
 
-**Tests.** `TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice`, `TestAViewerWithATimestampAloneSeesNothingTwiceBetweenSidesThatNeverMet` and `TestATimestampThatFallsOnNoFrameIsTakenForAnotherSides`.
-`TestATimestampFromAnUnknownSideWithAnotherClockRepeatsNothing` is expected to fail.
+| Rule | Who pays the trail in an ordinary failover |
+|---|---|
+| Always skip | Every client without names. That breaks P4 for all of the audit's viewers |
+| Skip without a ticket | Half of the audit's viewers |
+| **Skip with neither a ticket nor a known timestamp** | A client with no ticket, at an edge that was not carrying the stream |
+
+A ticket does not overrule frames at hand that the timestamp falls between. Letting it would spare those who move just after a join, but would rest on every split from a known edge being noticed in time.
+
+**The limit.** A timestamp from an unknown side can equal one of this side's by chance, which at 30 frames a second is 1 in 1,500. That offer is the same as one of an ordinary failover without a ticket, so only the second rule above covers it.
+
+**Tests.** `TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice`, `TestAViewerWithATimestampAloneSeesNothingTwiceBetweenSidesThatNeverMet`, `TestATimestampThatFallsOnNoFrameIsTakenForAnotherSides` and `TestATimestampFromAnUnknownSideWithAnotherClockRepeatsNothing`, which was the expected failure.
+`TestATimestampFromAnUnknownSideThatFallsOnAFrameRepeatsNothing` shows the limit, and is expected to fail.
 
 **Review.** A model reviewer who did not write the change found that the test of sides that never met now tells its edges of a voter that they have not met, as `HasStrangers` does in a real node.
 It therefore covers less. The two tests with `crossUnnoticed` cover edges that have no such sign, and one of them is the expected failure.
