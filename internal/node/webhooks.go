@@ -30,9 +30,9 @@ func (n *Node) openWebhooks() error {
 		webhook.NotLiveCall.Handle(n.calls, n.notLive)
 		webhook.GoneCall.Handle(n.calls, n.originsGone)
 	}
-	deposits, err := webhook.OpenDeposits(n.plan.statePath(depositsFile))
+	deposits, err := webhook.OpenDeposits(n.plan.statePath(depositsFile), n.log)
 	if err != nil {
-		return fmt.Errorf("--state-dir: %w; if you move that file away, the origins fill it again", err)
+		return fmt.Errorf("--state-dir: %w", err)
 	}
 	if n.closeState(deposits.Close); n.origin == nil {
 		webhook.KeepDeposits(deposits, n.peers())

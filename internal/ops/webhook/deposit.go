@@ -2,6 +2,8 @@ package webhook
 
 import (
 	"context"
+	"log/slog"
+	"os"
 	"slices"
 	"time"
 
@@ -34,7 +36,16 @@ var depositRules = replica.Rules[Deposit]{
 }
 
 // OpenDeposits reads what origins have left with this node. With an empty path, that is only in memory.
-func OpenDeposits(path string) (*replica.Set[Deposit], error) {
+// A file that cannot be read is dropped, since the origins have all that was in it.
+func OpenDeposits(path string, log *slog.Logger) (*replica.Set[Deposit], error) {
+	deposits, err := replica.Open(path, depositRules)
+	if err == nil {
+		return deposits, nil
+	}
+	log.Warn("the stored copies of webhooks are left out", "error", err)
+	if err := os.Remove(path); err != nil {
+		return nil, err
+	}
 	return replica.Open(path, depositRules)
 }
 
@@ -88,6 +99,10 @@ func (s *Service) exchange(ctx context.Context, node string) (done bool) {
 		deposits := make([]Deposit, len(page))
 		for i, history := range page {
 			deposits[i] = Deposit{s.receiver, history}
+		}
+		if node == s.config.Name { // the histories are on its disk already, unless that hangs
+			s.deposits.Merge(deposits...)
+			return true
 		}
 		return len(s.deposits.Push(ctx, []string{node}, deposits...)) > 0
 	}) && s.deposits.Pull(ctx, node)
