@@ -127,6 +127,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Telling a planned end from a failure](planned-ends.md)
 - [Counting the audience](audience.md)
 - [Who sends a webhook](webhooks.md)
+- [Only one side of a split sends webhooks](one-side-sends-webhooks.md)
 - [Revoking through the admin API](fleet-revocations.md)
 - [One package of mergeable records, and a directory for it](replica.md)
 
@@ -135,6 +136,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [The ingest gateway](ingest-gateway.md)
 - [One language at a time](languages.md)
 - [Timed data travels in the frames](timed-data.md)
+- [A message is owed until frames on air have carried it](owed-messages.md)
 - [Packagers agree by construction](packager.md)
 - [A recording is its playlists](recording.md)
 - [A node bundles the player](player-bundle.md)

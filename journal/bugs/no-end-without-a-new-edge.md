@@ -1,7 +1,7 @@
 # While an origin is dead, ends are late or missing unless an upgraded edge runs
 
 Ids: shelf-8, of 7c3d1276; mend-1, of 116d0a0a
-State: open
+State: fixed
 Found by: a model tester of the operator's tools
 
 **How it showed.** In a fleet of origins and packagers with one idle origin dead, a stream's end had not come after 90 s. With edges of f187c207, it took 16 s and not 1 s.
@@ -14,6 +14,8 @@ That tester also saw the false end once at 7c3d1276, when an origin was cut off 
 
 The delay of 15 s beside old edges stays, as a cost of the upgrade in the changelog. Without it, an origin that is back from a cut could name the wrong sender in an end.
 
-**Test.** `TestAStreamEndsInAFleetWithoutEdgesWhileAnOriginIsDead` is expected to fail. The false end has no test.
+**Test.** `TestAStreamEndsInAFleetWithoutEdgesWhileAnOriginIsDead` was expected to fail. The false end had no test.
 
 **Review.** A model reviewer who did not write the change checked this test, which passed only with the try that was undone, and which f187c207 did not have. Its fault and its limit are the same, and it lost only its check of the packager's answer, which no longer exists.
+
+**Fixed in 0.8.0.** Packagers confirm ends again where there is no edge, and an origin confirms none while a packager that went with a silent origin does not answer. See [the decision](../one-side-sends-webhooks.md). The test passes as it stood, and the schedule `webhooks-beside-packagers` covers the false end, with and without edges.

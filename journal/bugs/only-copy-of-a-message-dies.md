@@ -2,7 +2,7 @@
 
 Ids: feed-3 and trace-10 of 872eb005
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester of the clients and connectors
 
@@ -23,11 +23,13 @@ A fleet of one node has no keeper. So an origin with a state directory stores it
 - Relays and edges could read messages from the frames. But with over 8 streams, they get no frames of a stream that nobody watches.
 - Storing each message before its 204 would let a disk that hangs stop all posts. Storing it afterwards would bring back an older message as the latest after a crash.
 
-**What remains.** The message is lost if all origins and both keepers are down at one time, and no origin has stored it. A door that reaches no keeper in 0.2 s confirms the post anyway. Viewers who stayed have had the message.
+**What remained in 0.7.1.** The message is lost if all origins and both keepers are down at one time, and no origin has stored it. A door that reaches no keeper in 0.2 s confirms the post anyway. Viewers who stayed have had the message.
 
 **Cost.** Each origin calls two more nodes four times a second while any stream has a message. A post takes one more round trip, of at most 0.2 s.
 
 **Tests.** `TestAMessageThatOnlyADeadOriginHadIsStillTheLatest` and the tests named `...Outlasts...` in `internal/node/message_copies_test.go`, and `timed/hints_test.go`.
-`TestAMessageOutlastsTheOnlyNodeWithoutAStateDirectory` is expected to fail.
+`TestAMessageOutlastsTheOnlyNodeWithoutAStateDirectory` was expected to fail.
 
 **Review.** A model reviewer who did not write the change read the changed tests. Two expected failures must now pass as they stood. The one that remains is a new case.
+
+**The rest, fixed in 0.8.0.** Every node has a state directory, every holder writes its messages there, and the origin on air does so before the 204. Keepers hold the whole log. See [the decision](../owed-messages.md). The test that was expected to fail now gives its node a default directory, as the program does. `TestAMessageAndItsKeyOutlastAPowerCutOfEveryNode` copies one disk at the moment of the 204.

@@ -1,6 +1,6 @@
 # Two origins sent webhooks that cannot follow each other
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester that checked clients' records against the promises
 
@@ -15,12 +15,14 @@ An origin now waits 15 s with such an end, unless all origins have answered or a
 `TestAnOriginThatIsBackFromACutWaitsForTheOthersBeforeItEndsAStream` shows it.
 The first form of this fix also held ends back at an origin that had only heard of a dead one (redo-4, found by a model tester of the fix). `TestAnOriginThatNeverMetADeadOneDelaysNoEnd` covers that.
 
-**What cannot be fixed.** Two origins that both reach the receiver, and not each other, cannot know what the other has sent. They would have to send nothing. The manual says that their events interleave, and the state is right after the heal.
+**What 0.7.1 took to be unfixable.** Two origins that both reach the receiver, and not each other, cannot know what the other has sent. They would have to send nothing. The manual says that their events interleave, and the state is right after the heal.
 
 **Cost.** An outage that only one origin counted is not reported if the other's takeover was delivered first.
 
-**Tests.** `TestATakeoverNeverFollowsAnEnd`, `TestOriginsThatWereApartReportOneEndOnce`, `TestASessionThatOnlyADeadOriginKnewGetsItsEnd`, and the schedule `webhooks-at-random`. `TestKnownIssues/webhooks-interleave-in-a-split` is expected to fail. A start follows a start in 20 of its 20 seeds.
+**Tests.** `TestATakeoverNeverFollowsAnEnd`, `TestOriginsThatWereApartReportOneEndOnce`, `TestASessionThatOnlyADeadOriginKnewGetsItsEnd`, and the schedule `webhooks-at-random`. `TestKnownIssues/webhooks-interleave-in-a-split` was expected to fail. A start followed a start in 20 of its 20 seeds.
 
 **Review.** A model reviewer who did not write the change found `TestEveryEventIsDeliveredWhateverOriginsMiss` looser. It excuses 54 of 3,365 events, so its old form cannot pass with this fix.
 Of those, 35 repeat the receiver's state, 7 are ends before a takeover, and 12 are ends before another end. The last excuse is too wide. In seeds 190 and 244 of 500, the end of the session that the receiver has on air is dropped, and the end that it gets names another session.
 The stream's state is right, but the manual says that an end names the last sender. That is fixed: an end that names the last sender displaces a pending one that does not, and follows a delivered one. `TestAnEndIsNotDroppedForThatOfAnotherSession` shows it.
+
+**The rest, fixed in 0.8.0.** What was called unfixable is fixed by having one side send nothing until the heal. See [the decision](../one-side-sends-webhooks.md). The schedule `webhooks-of-both-sides` replaces the expected failure. It has the same check, and also draws the sides, a cut between the origins alone, the order of the senders and the times, and goes on through the heal.

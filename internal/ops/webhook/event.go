@@ -2,7 +2,7 @@
 //
 // Every origin with a webhook follows the senders of all origins, and works out the same events with the same IDs.
 // The first by name sends them. The others send what it has not, so no event depends on one origin.
-// Of origins that do not reach each other, only those send that reach most of a panel of nodes. See journal/webhooks.md.
+// Of origins that do not reach each other, only those send that reach most of a panel of nodes. See journal/webhooks.md and journal/one-side-sends-webhooks.md.
 package webhook
 
 import (
