@@ -6,6 +6,7 @@ import { ERASE, ERASE_HIDDEN, LOAD, SHOW, START_OF_ROW, captionPayloads } from '
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
 import { Program, ROOT, built, installed, scratch } from './support/programs.js';
+import { until } from './support/wait.js';
 import { plays } from './support/watch-page.js';
 
 const ENGLISH = '<b>What a goal!</b>';
@@ -28,7 +29,7 @@ function captionedClip() {
 test('the page shows a feed\'s CEA-608 captions as text, and has a menu of their channels', async (t) => {
   const cluster = await Cluster.start(t, { edges: 1 });
   const gateway = new Program(t, built('spillway'), ['ingest', cluster.door, '--ladder', '--rtmp=127.0.0.1:0']);
-  new Program(t, installed('ffmpeg'), [
+  const encoder = new Program(t, installed('ffmpeg'), [
     '-re', '-i', `concat:${Array(40).fill(captionedClip()).join('|')}`, ...'-c:v libx264 -threads 1 -preset veryfast -bf 2 -a53cc 1 -g 30 -f flv'.split(' '),
     `${await gateway.prints(/rtmp:[/\d.:]+/)}/cup/game/${cluster.publishToken}`,
   ]);
@@ -53,4 +54,14 @@ test('the page shows a feed\'s CEA-608 captions as text, and has a menu of their
   assert.equal(await page.locator('.spillway-caption').textContent(), '');
   await page.keyboard.press('c');
   await shown(ENGLISH).waitFor();
+
+  // The encoder ends just after a caption has appeared, so it never erases that one.
+  await page.evaluate(`new Promise((resolve) => player.viewer.addEventListener('caption', ({ detail }) => detail.text === '${SPANISH}' && resolve()))`);
+  await encoder.stop();
+  const publication = () => page.evaluate('player.viewer.pictures[0].seen.publication');
+  const former = await publication();
+  await cluster.send([{ stream: 'game' }]);
+  await until('the next sender', async () => (await publication()) !== former);
+  await plays(page, 'game');
+  assert.equal(await page.locator('.spillway-caption').textContent(), '');
 });

@@ -8,7 +8,7 @@ import { test } from 'node:test';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
 import { scratch } from './support/programs.js';
-import { RESUME_MS, assertRising, longestGap, moving } from './support/screen.js';
+import { RESUME_MS, STALL_MS, assertRising, longestGap, moving } from './support/screen.js';
 import { openSite } from './support/site.js';
 import { until } from './support/wait.js';
 import { plays } from './support/watch-page.js';
@@ -28,6 +28,23 @@ async function behindLive(call, reason) {
     return status.state === 'playing' && status.behindLive?.reason === reason && status.badge === 'Behind live';
   }, 30_000);
   await moving(call, ['game'], 30);
+}
+
+/**
+ * Ends a viewer's session, keeps its next ones from connecting, and waits until it plays by HLS.
+ * @param {import('node:test').TestContext} t
+ * @param {Cluster} cluster
+ * @param {Call} call
+ */
+async function blockMedia(t, cluster, call) {
+  const blackHole = createSocket('udp4').bind(0, '127.0.0.1');
+  t.after(() => blackHole.close());
+  await once(blackHole, 'listening');
+  await call('blockTCP');
+  await call('divertMedia', blackHole.address().port);
+  for (const edge of ['edge-1', 'edge-2']) await cluster.inflict(edge, 'killed');
+  await cluster.revive('edge-1', 'killed');
+  await behindLive(call, 'no-connection');
 }
 
 test('a viewer without WebRTC and one whom a full fleet refuses both watch by HLS, through the death of a packager', async (t) => {
@@ -68,22 +85,49 @@ test('a viewer without WebRTC and one whom a full fleet refuses both watch by HL
 test('a viewer whose media becomes blocked goes on by HLS, also through a change of sender, and sees no picture twice', async (t) => {
   const cluster = await Cluster.start(t, { flags: ['--packagers=1'] });
   await cluster.send([{ ...GAME, origin: 'origin-1' }]);
-  const blackHole = createSocket('udp4').bind(0, '127.0.0.1');
-  t.after(() => blackHole.close());
-  const [call] = await Promise.all([openSite(t, 'chromium', cluster.door), once(blackHole, 'listening')]);
+  const call = await openSite(t, 'chromium', cluster.door);
   await call('join', { token: cluster.token });
   await moving(call, ['game'], 60);
-  await call('blockTCP');
-  await call('divertMedia', blackHole.address().port);
-  for (const edge of ['edge-1', 'edge-2']) await cluster.inflict(edge, 'killed');
-  await cluster.revive('edge-1', 'killed');
-  await behindLive(call, 'no-connection');
+  await blockMedia(t, cluster, call);
 
   const faultAt = Date.now();
   await cluster.inflict('origin-1', 'killed');
   const [shown] = await moving(call, ['game'], 150);
   t.diagnostic(`origin killed: longest gap ${longestGap(shown, faultAt).ms} ms`);
   assertRising(shown);
+});
+
+test('a viewer without Media Source whose media becomes blocked sees no picture twice in the browser\'s own HLS player', async (t) => {
+  const cluster = await Cluster.start(t, { flags: ['--packagers=1'] });
+  await cluster.send([GAME]);
+  const call = await openSite(t, 'chromium', cluster.door);
+  await call('join', { token: cluster.token });
+  await moving(call, ['game'], 240);
+  await call('removeMediaSource');
+  await blockMedia(t, cluster, call);
+  assertRising((await moving(call, ['game'], 1))[0]);
+});
+
+test('on its return from HLS, the main picture plays on until its next keyframe, and stays the main one', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, seats: 1, flags: ['--packagers=1'] });
+  await cluster.send(['game', 'cam1'].map((stream) => ({ stream, keyframes: { every: '8s', deaf: true } })));
+  const [seated, call] = await Promise.all([1, 2].map(() => openSite(t, 'chromium', cluster.door)));
+  await seated('join', { token: cluster.token });
+  await moving(seated, ['game'], 5);
+  await call('join', { token: cluster.token, streams: ['game', 'cam1'] });
+  await behindLive(call, 'full');
+  await until('a keyframe to have passed', async () => Number((await call('sights')).game.at(-1)?.number) % 240 < 30, 15_000);
+  const leftAt = Date.now();
+  await seated('leave');
+  await until('a return to WebRTC', async () => {
+    const { main, badge } = await call('status');
+    assert.equal(main, 'game');
+    return badge === 'Live';
+  }, 30_000);
+  const [shown] = await moving(call, ['game', 'cam1'], 15);
+  assertRising(shown);
+  const { ms } = longestGap(shown, leftAt);
+  assert.ok(ms <= STALL_MS, `the video froze for ${ms} ms`);
 });
 
 // Two fleets with one secret stand in for the two sides of a split. The second one's sender shows each picture later.

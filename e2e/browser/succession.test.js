@@ -14,7 +14,7 @@ test('a publish page displaces no sender that began while its door was down, nor
   await studio.getByText('Connecting: no server answers').waitFor();
   const second = await cluster.send([{ stream: 'cam1' }]);
   down = false;
-  await studio.getByText('Replaced').waitFor();
+  await studio.getByText('Not on air: another sender has taken over').waitFor();
   await second.stop();
 
   await goLive(studio).click();
@@ -85,7 +85,7 @@ test('a publish page whose every offer is slow displaces no sender that began af
     await Promise.all([older.waitForRequest('**/whip/**'), goLive(older).click()]);
     await sleep(delayMs / 2);
     await goLive(newer).click();
-    await older.getByText('Replaced').waitFor();
+    await older.getByText('another sender has taken over').waitFor();
     await newer.getByText('Live on').waitFor();
     await newer.getByRole('button', { name: 'Stop' }).click();
   }

@@ -1,6 +1,7 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { CHANNELS, Captions } from '../assets/player/captions.js';
+import { SEIQueue } from '../assets/player/sei-queue.js';
 import { ERASE, ERASE_HIDDEN, LOAD, NEW_LINE, ROLL_UP, SHOW, START_OF_ROW, captionPayloads } from './cea608.js';
 
 /** Returns captions whose first, "Hello" on CC1, came before the decoder had loaded. */
@@ -12,7 +13,7 @@ async function started(/** @type {import('node:test').TestContext} */ t) {
   add(captionPayloads('CC1', LOAD, 'Hello', SHOW));
   await new Promise((resolve) => (changed = () => resolve(0)));
   assert.deepEqual([...captions.texts], [['CC1', 'Hello']]);
-  return { texts: captions.texts, add };
+  return { texts: captions.texts, add, captions };
 }
 
 test('each channel has its own captions, which pop on or roll up', async (t) => {
@@ -56,4 +57,26 @@ test('XDS and the text service are not shown as captions', async (t) => {
   add(captionPayloads('CC2', ROLL_UP, 'Other'));
   add(captionPayloads('CC1', NEW_LINE, 'more', ROLL_UP, ' EVENING'));
   assert.deepEqual(Object.fromEntries(texts), { CC1: 'GOOD EVENING', CC2: 'Other', CC3: 'HOLA MUNDO' });
+});
+
+test('a reset erases what is shown and what is being composed', async (t) => {
+  const { texts, add, captions } = await started(t);
+  add(captionPayloads('CC1', LOAD, 'Old'));
+  captions.reset();
+  assert.equal(texts.get('CC1'), '');
+  add(captionPayloads('CC1', LOAD, 'New', SHOW));
+  assert.equal(texts.get('CC1'), 'New');
+});
+
+test('frames that a repair brings twice or late are decoded once, in order', async (t) => {
+  const { texts, add } = await started(t);
+  const frames = captionPayloads('CC2', ROLL_UP, 'score 24 to 13').map((payload, i) => ({ timestamp: (2 ** 32 - 9000 + 3000 * i) % 2 ** 32, payload }));
+  const [late] = frames.splice(-3, 1);
+  const queue = new SEIQueue();
+  const show = ({ timestamp }) => add(queue.take(timestamp).map(({ payload }) => payload));
+  for (const frame of frames) [frame, frame].forEach((copy) => queue.add(copy));
+  show(frames.at(-3));
+  for (const frame of [frames.at(-3), late]) queue.add(frame);
+  show(frames.at(-1));
+  assert.equal(texts.get('CC2'), 'score 24 to 13');
 });

@@ -1,5 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
+import { chart } from '../assets/fleet/broadcasts.js';
 import { layOut } from '../assets/fleet/layout.js';
 import { Model } from '../assets/fleet/model.js';
 import { shorten } from '../assets/fleet/names.js';
@@ -61,4 +62,11 @@ test('long names are shortened to parts that differ', () => {
     const short = names.map((name) => shorten(name, names, 12));
     assert.ok(new Set(short).size === 3 && short.every((name) => name.length <= 12), short.join());
   }
+});
+
+test('a broadcast that is too young for a chart is not said to have had no viewers', (t) => {
+  globalThis.document = { createElement: () => ({ getAttribute() {}, setAttribute() {}, append(text) { this.text = text; } }) };
+  t.after(() => delete globalThis.document);
+  const texts = [{ sessions: 0, viewers: 0 }, { sessions: 5, viewers: 5 }].map((figures) => chart({ name: 'cup', trend: [], ...figures })[0].text);
+  assert.deepEqual(texts.map((text) => text.includes('no viewers')), [true, false]);
 });

@@ -2,6 +2,7 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { Refusal } from '../assets/common/refusal.js';
 import { describe, describePicture } from '../assets/player/words.js';
+import { describe as describeSender } from '../assets/publish/words.js';
 
 test('a live stream that must wait for a keyframe is not called not live', () => {
   assert.equal(describePicture('not-live', undefined, true), 'Waiting for the picture');
@@ -21,4 +22,9 @@ test('a queued viewer is told how long it will wait, and asks again at its turn 
     assert.deepEqual(describe('busy', refusal), ['You are in the queue', `Your turn comes in ${words}. Stay on this page.`]);
     assert.equal(refusal.retryAfterMs, retryAfterMs);
   }
+});
+
+test('a caster is told that it was replaced only if it may have been on air', () => {
+  const failed = { state: 'failed', refusal: new Refusal('replaced', 'why') };
+  assert.deepEqual([false, true, undefined].map((aired) => describeSender({ ...failed, aired }, false)[0]), ['Not on air: why', 'Replaced: why', 'Replaced: why']);
 });

@@ -86,11 +86,11 @@ export function describe() {
 }
 
 export function status() {
-  const { state, refusal, session, moves, sound, behindLive } = player.viewer;
+  const { state, refusal, session, moves, sound, behindLive, main } = player.viewer;
   const stats = session?.connection.stats ?? [];
   const pair = stats.find((entry) => entry.type === 'candidate-pair' && entry.nominated);
   return {
-    state, moves, reason: refusal?.reason, retryAfterMs: refusal?.retryAfterMs, edge: session?.edge ?? '', muted: sound.muted,
+    state, main, moves, reason: refusal?.reason, retryAfterMs: refusal?.retryAfterMs, edge: session?.edge ?? '', muted: sound.muted,
     interruptions, offers, silenceMs: session?.connection.silenceMs ?? 0, hidden: document.hidden,
     behindLive, badge: document.querySelector('.spillway-state')?.textContent,
     protocol: stats.find((entry) => entry.id === pair?.remoteCandidateId)?.protocol,
@@ -112,6 +112,12 @@ export function hide() {
 /** Acts as a browser without WebRTC. */
 export function removeWebRTC() {
   Reflect.deleteProperty(window, 'RTCPeerConnection');
+}
+
+/** Acts as a browser that plays HLS only by itself. The pixels of such a video can be read only with CORS. */
+export function removeMediaSource() {
+  for (const name of ['MediaSource', 'ManagedMediaSource']) Reflect.deleteProperty(window, name);
+  for (const { video } of player.viewer.pictures) video.crossOrigin = 'anonymous';
 }
 
 /**

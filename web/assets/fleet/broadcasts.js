@@ -67,8 +67,8 @@ function watchTime(seconds) {
  * Plots viewers, and frozen viewers, from zero to the highest point.
  * @param {Broadcast} broadcast
  */
-export function chart({ name, trend = [] }) {
-  if (trend.length < 2) return [html('p', { class: 'faint' }, `${name} has had no viewers yet.`)];
+export function chart({ name, sessions, viewers, trend = [] }) {
+  if (trend.length < 2) return [html('p', { class: 'faint' }, sessions + viewers > 0 ? `The chart of ${name} begins once its viewers have been counted twice.` : `${name} has had no viewers yet.`)];
   const [from, to] = [trend[0].at, trend[trend.length - 1].at];
   const highest = Math.max(1, ...trend.map((point) => Math.max(point.viewers, point.frozen)));
   /** @param {'viewers' | 'frozen'} figure */

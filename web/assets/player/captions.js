@@ -48,6 +48,14 @@ export class Captions {
     this.#decode();
   }
 
+  /** Erases all captions, also those that are being composed. Call it when the next frames do not continue the last ones. */
+  reset() {
+    this.#waiting = [];
+    if (!this.#decoder?.used) return;
+    this.#decoder = this.#decoder.fresh();
+    this.#report(this.#decoder);
+  }
+
   #load() {
     this.#requested = true;
     loadLibrary('cea608.js', import('../vendor/cea608.js')).then((library) => {
@@ -80,6 +88,8 @@ export class Captions {
 
 /** Fits the library to a live stream. Its cues come only once they have ended, so this reads its screens instead. */
 class Decoder {
+  /** Whether it has taken any data. */
+  used = false;
   #library;
   /** @type {any[]} */
   #fields;
@@ -91,11 +101,16 @@ class Decoder {
     this.#fields = [1, 3].map((firstChannel) => new library.Cta608Parser(firstChannel, null, null));
   }
 
+  fresh() {
+    return new Decoder(this.#library);
+  }
+
   /**
    * Takes one frame's data, and returns whether it was more than padding.
    * @param {Uint8Array} payload
    */
   add(payload) {
+    this.used = true;
     /** @type {number[][]} */
     const fields = this.#library.extractCta608Data(new DataView(payload.buffer), [payload.byteOffset, payload.length]);
     fields.forEach((bytes, index) => this.#fields[index].addData(null, this.#sieves[index].captionsOf(bytes)));

@@ -1,9 +1,9 @@
 import { Backoff } from '../common/backoff.js';
+import { Refusal } from '../common/refusal.js';
 import { isBefore } from './cursor.js';
 import { HLSPlayback, canPlayHLS } from './hls-playback.js';
 import { Mirrors } from './mirrors.js';
 
-/** @import { Refusal } from '../common/refusal.js' */
 /** @import { Lineup } from './lineup.js' */
 /** @import { ViewerOptions } from './options.js' */
 /** @import { Picture } from './picture.js' */
@@ -21,7 +21,7 @@ const CLOCK_ERROR_TICKS = 18_000;
 
 /**
  * Plays the main picture by HLS while WebRTC cannot be had. The viewer goes on asking for a seat,
- * and gets its pictures back as soon as a session brings a frame.
+ * and gets its pictures back as soon as a session can carry the main one on.
  */
 export class Fallback {
   /** Why WebRTC cannot be had, while HLS has the pictures. */
@@ -85,6 +85,7 @@ export class Fallback {
    */
   explain(refusal) {
     if (this.status) return undefined;
+    if (this.#reason && !this.#lineup.denial && !this.#lineup.live.includes(this.#main)) return new Refusal('not-live', 'the chosen stream is not live');
     const mayPlay = this.#enabled && !this.#unsupported && (this.#mirrors.first || !this.#looked);
     if (!mayPlay || !refusal || refusal.passing || this.#patienceWith(refusal) === undefined) return refusal;
     return this.#lineup.denial ?? (this.#lineup.offAir ? this.#lineup.excuse : undefined);
@@ -97,7 +98,9 @@ export class Fallback {
    */
   tick(now, refusal, layer) {
     const { pictures, main, session } = this.#viewer;
-    const seated = this.#reason && session?.connection.alive && pictures.some((picture) => picture.canShow(session.line(picture.name)));
+    // A picture that has shown nothing starts at once, but the one that HLS plays must wait for a later keyframe.
+    const awaited = this.status ? pictures.filter((picture) => picture === this.#current?.picture) : pictures;
+    const seated = this.#reason && session?.connection.alive && awaited.some((picture) => picture.canShow(session.line(picture.name)));
     if (!this.#enabled || seated || refusal?.denied || this.#lineup.denial) return this.close();
     const patience = this.#patienceWith(refusal);
     this.#refusedSince = patience === undefined ? Infinity : Math.min(this.#refusedSince, now);
@@ -106,6 +109,7 @@ export class Fallback {
     if (due || this.#reason) this.#look(now);
     if (due && this.#mirrors.first) this.#reason = refusal.reason;
     if (!this.#reason) return;
+    if (main !== this.#main && this.#main) this.#nextLookAt = 0; // the chosen stream may have ended since the last look
     if (main !== this.#main) [this.#main, this.#activeAt, this.#restarting] = [main, now, false];
     for (const picture of pictures) picture.lend(picture.name === main ? this.#stateOf(now, picture) : 'idle');
     this.#play(now, pictures.find(({ name }) => name === main), layer);
@@ -177,14 +181,15 @@ export class Fallback {
   #follow(now) {
     if (!this.#current) return;
     const current = this.#current;
-    const { picture, picture: { video }, playback: { timestamp, knowsTime, restartSkipTicks } } = current;
-    const skipTicks = CLOCK_ERROR_TICKS + (this.#restarting ? restartSkipTicks : 0);
+    const { picture, picture: { video }, playback } = current;
+    const skipTicks = CLOCK_ERROR_TICKS + (this.#restarting ? playback.restartSkipTicks : 0);
     const { sound } = this.#viewer;
     if (video.currentTime !== current.mediaTime && !video.seeking && video.readyState >= video.HAVE_CURRENT_DATA) {
       [current.mediaTime, current.movedAt, this.#activeAt] = [video.currentTime, now, now];
-      current.shown ||= picture.cursor === undefined || !knowsTime || (timestamp !== undefined && !isBefore(timestamp, picture.cursor + skipTicks));
+      const timestamps = playback.timestamps(now);
+      current.shown ||= picture.cursor === undefined || (!!timestamps && !isBefore(timestamps.least, picture.cursor + skipTicks));
       if (current.shown) {
-        picture.reveal(timestamp);
+        picture.reveal(timestamps?.greatest);
         this.#restarting = true;
       }
       this.#unsupported = false;

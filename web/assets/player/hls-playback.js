@@ -1,5 +1,6 @@
 import { ANY_PACKAGER, loaderFor } from './hls-loader.js';
 import { loadLibrary } from './libraries.js';
+import { NativeClock } from './native-clock.js';
 
 /** @import Hls from 'hls.js' */
 /** @import { Mirrors } from './mirrors.js' */
@@ -78,6 +79,8 @@ export class HLSPlayback {
   #nextIndexAt = 0;
   /** @type {Hls | undefined} */
   #hls;
+  /** @type {NativeClock | undefined} */
+  #nativeClock;
   #closing = new AbortController();
 
   /**
@@ -92,8 +95,21 @@ export class HLSPlayback {
     if (from) video.addEventListener('loadedmetadata', () => this.#seek(from), { once: true, signal: this.#closing.signal });
     else forbidSeekingBack(video, this.#closing.signal);
     video.addEventListener('error', () => (this.failed = true), { signal: this.#closing.signal });
-    if (hasMediaSource()) this.#start(path, mirrors, token, from).catch(() => (this.failed = true));
-    else video.src = `${mirrors.first}${path}?audio=aac&token=${encodeURIComponent(token())}`;
+    const started = hasMediaSource() ? this.#start(path, mirrors, token, from) : this.#startNatively(`${path}?audio=aac&token=${encodeURIComponent(token())}`, mirrors, !from);
+    started.catch((error) => ([this.failed, this.unsupported] = [true, error?.status === 422]));
+  }
+
+  /**
+   * @param {string} path with its query
+   * @param {Mirrors} mirrors
+   * @param {boolean} live
+   */
+  async #startNatively(path, mirrors, live) {
+    if (live) {
+      this.#nativeClock = await NativeClock.read(mirrors, path, this.#closing.signal);
+      this.restartSkipTicks = this.#nativeClock.restartSkipMs * TICKS_PER_MS;
+    }
+    if (!this.#closing.signal.aborted) this.#video.src = mirrors.first + path;
   }
 
   /**
@@ -141,15 +157,14 @@ export class HLSPlayback {
     return this.#hls?.playingDate?.getTime();
   }
 
-  /** The RTP timestamp of the frame on the screen, if it is known. A playlist's dates are the stream's timeline. */
-  get timestamp() {
-    const ms = this.date;
-    return ms ? (ms * TICKS_PER_MS) % 2 ** 32 : undefined;
-  }
-
-  /** Whether `timestamp` will ever be known. */
-  get knowsTime() {
-    return hasMediaSource();
+  /**
+   * Returns the least and the greatest RTP timestamp that the frame on the screen may have, if that is known. A playlist's dates are the stream's timeline.
+   * @param {number} now ms
+   */
+  timestamps(now) {
+    const { earliest, latest } = this.#nativeClock?.dates(now, this.#video) ?? { earliest: this.date, latest: this.date };
+    const stamp = (/** @type {number} */ ms) => (Math.round(ms) * TICKS_PER_MS) % 2 ** 32;
+    return earliest && latest ? { least: stamp(earliest), greatest: stamp(latest) } : undefined;
   }
 
   /** How far it plays behind the packager, if that is known. */

@@ -1,6 +1,7 @@
 import { html } from '../common/dom.js';
 import { pickCodecs } from '../common/sdp.js';
-import { isBefore, later } from './cursor.js';
+import { later } from './cursor.js';
+import { SEIQueue } from './sei-queue.js';
 import { tapSEI } from './sei.js';
 
 // An encoder that hears nothing still sends a packet every 400 ms.
@@ -37,8 +38,7 @@ export class Line {
   closed = false;
   video;
   audio;
-  /** The SEI of frames that have yet to be shown, oldest first. @type {import('./sei.js').FrameSEI[]} */
-  #sei = [];
+  #sei = new SEIQueue();
   /** @type {MessagePort | undefined} */
   #seiPort;
 
@@ -85,7 +85,7 @@ export class Line {
 
   /** Begins to collect the SEI of its frames. Call it before the offer is made. */
   collectSEI() {
-    this.#seiPort = tapSEI(this.video, (frame) => this.#sei.push(frame));
+    this.#seiPort = tapSEI(this.video, (frame) => this.#sei.add(frame));
   }
 
   /**
@@ -93,8 +93,7 @@ export class Line {
    * @param {number} [cursor]
    */
   takeSEI(cursor = this.cursor) {
-    const waiting = this.#sei.findIndex(({ timestamp }) => cursor === undefined || isBefore(cursor, timestamp));
-    return this.#sei.splice(0, waiting < 0 ? Infinity : waiting);
+    return cursor === undefined ? [] : this.#sei.take(cursor);
   }
 
   /** Whether any sound has come out of this line. */

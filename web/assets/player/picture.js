@@ -165,6 +165,7 @@ export class Picture {
   coverInBlack() {
     if (!this.#stillIsBlack) this.#still.getContext('2d')?.fillRect(0, 0, this.#still.width, this.#still.height);
     [this.#still.hidden, this.#stillIsBlack] = [false, true];
+    this.timedData.captions.reset();
   }
 
   /**
@@ -173,6 +174,7 @@ export class Picture {
    */
   lend(state) {
     this.hold();
+    this.timedData.captions.reset();
     this.#hide(state === 'stalled' || state === 'idle');
     if (state === 'idle' && !this.#still.hidden) this.coverInBlack();
     this.#lent = state;
@@ -211,7 +213,7 @@ export class Picture {
     if (this.#moving(now)) return 'playing';
     if (now - this.#attachedAt < STALL_MS && !this.#notLive) return 'starting';
     if (now - this.#heardAt < STALL_MS && this.#heardAt - this.#movedAt > SOUND_TAIL_MS) return 'sound';
-    return this.#movedAt > -Infinity ? 'stalled' : 'not-live';
+    return this.cursor === undefined ? 'not-live' : 'stalled';
   }
 
   /**
@@ -241,7 +243,9 @@ export class Picture {
     this.#heardAt = Math.max(this.#heardAt, this.line?.heardAt ?? -Infinity);
     if (this.line?.cursor === undefined) return;
     this.cursor = later(this.cursor, this.line.cursor);
-    this.#publication = this.line.publication ?? this.#publication;
+    const publication = this.line.publication ?? this.#publication;
+    if (this.#publication !== undefined && publication !== this.#publication) this.timedData.captions.reset();
+    this.#publication = publication;
     this.#handover = this.line.handover;
     this.#movedAt = Math.max(this.#movedAt, this.line.movedAt);
     this.#showTimedData(this.line);
@@ -283,7 +287,7 @@ export class Picture {
       if (this.line !== line) return;
       this.#still.hidden = true;
       line.reach(rtpTimestamp);
-      this.#showTimedData(line);
+      this.#advance();
       this.#watchFrames(line);
     });
   }

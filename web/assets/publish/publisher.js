@@ -59,6 +59,8 @@ export class Publisher {
   status = { state: 'starting' };
   /** Whether a session has been granted and could not connect, since one was last alive. */
   blocked = false;
+  /** Whether it has been on air, as far as origins have said. It is undefined while none has said anything of its session. @type {boolean | undefined} */
+  aired = false;
   /** Why the newest token was refused, while it goes on with an earlier one. @type {Refusal | undefined} */
   tokenRefusal;
   #options;
@@ -185,6 +187,7 @@ export class Publisher {
     this.#statusDueAt = askedAt + STATUS_MS;
     if (!status || connection !== this.connection || this.status.state === 'ended') return;
     [this.status, this.#statusAt] = [status, performance.now()];
+    this.aired ||= status.state === 'on-air';
     connection.unheard = this.#uplink.cut(status.quiet_ms ?? 0, askedAt, this.#statusAt);
     if (status.reason) this.refusal = new Refusal(status.reason, status.detail ?? '');
   }
@@ -216,6 +219,7 @@ export class Publisher {
       if (wanted() && (!next.lost || !previous?.heard || previous.ended)) {
         previous?.close();
         [this.connection, this.refusal, this.status, this.#statusAt] = [next, undefined, { state: 'starting' }, performance.now()];
+        this.aired ||= undefined;
         this.#uplink = new Uplink();
         this.#resume ||= next.reply?.headers.get('Spillway-Resume') ?? '';
         await attach();

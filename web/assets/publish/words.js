@@ -6,12 +6,13 @@ const BLOCKED = "the origin's media port does not answer. A firewall may be bloc
 
 /**
  * Says in plain words what the publisher is doing.
- * @param {Pick<Publisher, 'state' | 'origin' | 'refusal' | 'status' | 'blocked'>} publisher
+ * @param {Pick<Publisher, 'state' | 'origin' | 'refusal' | 'status' | 'blocked' | 'aired'>} publisher
  * @param {boolean} frozen whether the camera has stopped giving frames
  * @returns {Notice}
  */
-export function describe({ state, origin, refusal, status, blocked }, frozen) {
-  if (state === 'failed') return [`${refusal?.reason === 'replaced' ? 'Replaced' : 'Refused'}: ${refusal?.message}`, 'bad'];
+export function describe({ state, origin, refusal, status, blocked, aired }, frozen) {
+  if (state === 'failed' && refusal?.reason === 'replaced') return [`${aired === false ? 'Not on air' : 'Replaced'}: ${refusal.message}`, 'bad'];
+  if (state === 'failed') return [`Refused: ${refusal?.message}`, 'bad'];
   if (state === 'connecting' || state === 'reconnecting') {
     const why = refusal?.reason === 'unreachable' ? 'no server answers' : (refusal?.message ?? (blocked ? BLOCKED : ''));
     if (why || !frozen) return [`${state === 'connecting' ? 'Connecting' : 'Reconnecting'}${why && `: ${why}`}`, 'warn'];
