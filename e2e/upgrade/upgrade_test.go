@@ -6,7 +6,6 @@ import (
 	"flag"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"spillway.example/spillway/internal/base/testkit"
@@ -17,7 +16,7 @@ import (
 )
 
 // Make each release's commit the default here, as soon as work on the next begins.
-var previous = flag.String("previous", "f187c207", "the commit of the previous release")
+var previous = flag.String("previous", "1483a7da", "the commit of the previous release")
 
 // longestGap holds also while an origin is replaced, because the scenario's senders are taken over at once.
 const longestGap = record.Second
@@ -28,13 +27,6 @@ func TestUpgradeToTheNextReleaseAndRollBack(t *testing.T) {
 }
 
 func TestUpgradeFromThePreviousReleaseAndRollBack(t *testing.T) {
-	if *previous == "" {
-		changelog := testkit.Must(os.ReadFile(filepath.Join(checkout, "CHANGELOG.md")))
-		if _, latest, _ := strings.Cut(string(changelog), "\n## "); !strings.HasPrefix(latest, "0.7.0") {
-			t.Fatal("the changelog has a release after 0.7.0: make the previous release's commit the default of -previous")
-		}
-		t.Skip("no release before 0.7.0 can share a fleet with another")
-	}
 	t.Parallel()
 	rehearse(t, buildCommit(t, *previous), build(t, checkout))
 }
