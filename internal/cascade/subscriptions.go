@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// watchedInterval is how often an edge lists the streams that its viewers need.
-	watchedInterval = 500 * time.Millisecond
+	// watchedInterval is how often an edge lists the streams that its viewers need, and counts their audiences.
+	// A surge goes on filling its first homes until doors have heard those counts.
+	watchedInterval = 200 * time.Millisecond
 	// Fetch looks every fetchPoll whether the streams have come, for up to fetchWait. That leaves a front door time to try another edge.
 	fetchPoll, fetchWait = 10 * time.Millisecond, time.Second
 )
