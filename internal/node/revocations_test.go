@@ -67,6 +67,20 @@ func TestRevokingThroughTheAdminAPI(t *testing.T) {
 	})
 }
 
+// A voter that starts waits for running nodes to call.
+func TestANodeThatIsAboutToKnowWhoIsRevokedIsNotReadyAndHoldsAnOffer(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, folder := newCluster(t), t.TempDir()
+		n := c.add("all", "origin,edge", func(c *Config) { c.StateDir = folder })
+		c.expect(c.do(http.MethodGet, n.adminURL()+"/readyz", ""), http.StatusServiceUnavailable, "")
+		if _, err := c.askToSend(n, c.token(token.Publish, "cup")); err != nil {
+			t.Errorf("the first offer got %v", err)
+		}
+		c.expect(c.do(http.MethodGet, n.adminURL()+"/readyz", ""), http.StatusOK, "")
+	})
+}
+
 func TestAFleetWithoutStateDirectoriesConfirmsNoRevocation(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {

@@ -25,6 +25,7 @@ import (
 // publish answers a WHIP offer.
 func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	id := media.StreamID{Broadcast: r.PathValue("broadcast"), Stream: r.PathValue("stream")}
+	d.holdAtStart(r)
 	holder, err := d.identifySender(r)
 	if err != nil {
 		return err
@@ -82,6 +83,13 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// holdAtStart holds an offer whose token the door will soon be able to check. A stock client would not ask again.
+func (d *Door) holdAtStart(r *http.Request) {
+	if d.config.Tokens.AwaitStart() {
+		intake.Excuse(r)
+	}
+}
+
 // notablyHeld is the time at a door from which a client is told of it, so that it does not take it for a long path.
 const notablyHeld = 150 * time.Millisecond
 
@@ -89,6 +97,9 @@ const notablyHeld = 150 * time.Millisecond
 func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	broadcast := r.PathValue("broadcast")
 	query, malformed := url.ParseQuery(r.URL.RawQuery)
+	if !d.config.Public {
+		d.holdAtStart(r)
+	}
 	caller, err := d.identify(r, query)
 	if err != nil {
 		return err

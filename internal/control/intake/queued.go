@@ -23,8 +23,19 @@ func Stale(r *http.Request) bool { return Waited(r) >= longestWait }
 
 // Waited returns how long ago the end of a request that has just been read reached the machine, as far as that is known.
 func Waited(r *http.Request) time.Duration {
-	if c, ok := r.Context().Value(connKey{}).(*conn); ok {
-		return queuedFor(c.Conn)
+	c, ok := r.Context().Value(connKey{}).(*conn)
+	if !ok {
+		return 0
 	}
-	return 0
+	if body, ok := r.Body.(*chargedBody); ok && !body.excused.IsZero() {
+		return min(queuedFor(c.Conn), time.Since(body.excused))
+	}
+	return queuedFor(c.Conn)
+}
+
+// Excuse has a request count as having come now, because the server has held it on purpose.
+func Excuse(r *http.Request) {
+	if body, ok := r.Body.(*chargedBody); ok {
+		body.excused = time.Now()
+	}
 }

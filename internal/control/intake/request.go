@@ -91,6 +91,7 @@ type chargedBody struct {
 	account *account
 	conn    *account
 	ended   bool
+	excused time.Time // as in Excuse
 }
 
 func (b *chargedBody) Read(p []byte) (int, error) {

@@ -98,7 +98,7 @@ func differs(digest uint64, ours replica.Version) bool { return digest != 0 && d
 func (s *Service) read(ctx context.Context) (pages map[string]page, current bool) {
 	var mu sync.Mutex
 	var fetches sync.WaitGroup
-	began := time.Now()
+	began, voters := time.Now(), s.config.Voters()
 	pages = map[string]page{}
 	for _, node := range s.keepers() {
 		fetches.Go(func() {
@@ -116,6 +116,8 @@ func (s *Service) read(ctx context.Context) (pages map[string]page, current bool
 		})
 	}
 	fetches.Wait()
-	s.lacksVoters.Store(!current && !voterQuorum(s.config.Voters()).all(pages, func(page) bool { return true }))
+	if s.config.Called() {
+		s.noteAttempt(voters, voterQuorum(voters).all(pages, func(page) bool { return true }))
+	}
 	return pages, current
 }

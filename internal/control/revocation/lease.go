@@ -3,6 +3,7 @@ package revocation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
@@ -68,16 +69,40 @@ func (s *Service) Doubt(returning bool) error {
 	return nil
 }
 
-// AwaitStart implements token.SharedRevocations. A node that lacks a voter refuses at once, since another door may serve.
-func (s *Service) AwaitStart() {
+// Starting reports whether the node is about to catch up, and lacks nothing but time for that.
+func (s *Service) Starting() bool {
+	if !s.caughtUp() {
+		s.renewIfUnused()
+	}
 	if s.caughtUp() {
-		return
+		return false
 	}
-	for deadline := time.Now().Add(holdWithin); time.Now().Before(deadline); time.Sleep(catchUpInterval / 10) {
-		if s.renewIfUnused(); s.caughtUp() || s.lacksVoters.Load() {
-			return
-		}
+	voters, tried := s.config.Voters(), s.tried.Load()
+	if tried == nil || !slices.Equal(tried.voters, voters) {
+		return tried == nil || !slices.ContainsFunc(voters, func(v fleet.Voter) bool { return !v.Alive })
 	}
+	return tried.allAnswered && time.Since(tried.since) < holdWithin
+}
+
+// attempt is what has come of a node's latest tries to catch up.
+type attempt struct {
+	voters      fleet.Voters
+	allAnswered bool
+	since       time.Time
+}
+
+func (s *Service) noteAttempt(voters fleet.Voters, allAnswered bool) {
+	if last := s.tried.Load(); last == nil || last.allAnswered != allAnswered || !slices.Equal(last.voters, voters) {
+		s.tried.Store(&attempt{voters, allAnswered, time.Now()})
+	}
+}
+
+// AwaitStart implements token.SharedRevocations. A node that lacks a voter refuses at once, since another door may serve.
+func (s *Service) AwaitStart() (held bool) {
+	for began := time.Now(); s.Starting() && time.Since(began) < holdWithin; held = true {
+		time.Sleep(catchUpInterval / 10)
+	}
+	return held
 }
 
 // LeaseWarning tells an operator of a node that refuses tokens, or will. It is empty if all is well.

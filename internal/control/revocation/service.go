@@ -46,13 +46,13 @@ type Service struct {
 	sharedSets *replica.Shared[diskSet]
 	roll       *replica.Shared[presence]
 
-	run         atomic.Int64              // as in its presence
-	left        atomic.Bool               // as in its presence
-	renewed     atomic.Pointer[time.Time] // the start of its lease; nil until it has caught up
-	lacksVoters atomic.Bool               // its last reading has failed for want of one
-	inUse       atomic.Bool
-	unusedIn    atomic.Pointer[fleet.View] // the latest in which no member has a state directory
-	ahead       callers                    // those that hold records which this node lacks, until they have been read
+	run      atomic.Int64              // as in its presence
+	left     atomic.Bool               // as in its presence
+	renewed  atomic.Pointer[time.Time] // the start of its lease; nil until it has caught up
+	tried    atomic.Pointer[attempt]
+	inUse    atomic.Bool
+	unusedIn atomic.Pointer[fleet.View] // the latest in which no member has a state directory
+	ahead    callers                    // those that hold records which this node lacks, until they have been read
 }
 
 // New makes the node answer the others.
@@ -97,8 +97,8 @@ func (s *Service) Follow(ctx context.Context) {
 	for pause := time.Duration(0); sleep(ctx, pause); pause += time.Duration(len(s.config.Members().Alive)) * followPerNode {
 		if s.renewIfUnused(); s.InUse() {
 			s.follow(ctx)
-		} else {
-			s.lacksVoters.Store(s.config.Called())
+		} else if s.config.Called() {
+			s.noteAttempt(s.config.Voters(), false)
 		}
 		if pause = followInterval; !s.caughtUp() {
 			pause = catchUpInterval

@@ -18,7 +18,7 @@ type SharedRevocations interface {
 	// Unless the holder is returning, it also does once the node has been out of touch for too long.
 	Doubt(returning bool) error
 	// AwaitStart holds a request for a few seconds at most, if the node has just started and is about to know who is revoked.
-	AwaitStart()
+	AwaitStart() (held bool)
 }
 
 // CheckHolder returns a *signal.Refusal if either of the node's lists has a holder or its token.
@@ -31,12 +31,13 @@ func (v Verifier) CheckHolder(holder signal.Holder) error {
 
 // admitHolder is CheckHolder for a token that no other node has checked. It also refuses while the node cannot know.
 func (v Verifier) admitHolder(holder signal.Holder) error {
-	if v.Shared != nil {
-		v.Shared.AwaitStart()
-	}
+	v.AwaitStart()
 	doubt := v.Doubt() // first, since the node may catch up between the two
 	return cmp.Or(v.CheckHolder(holder), doubt)
 }
+
+// AwaitStart is as in SharedRevocations.
+func (v Verifier) AwaitStart() (held bool) { return v.Shared != nil && v.Shared.AwaitStart() }
 
 // Doubt returns a *signal.Refusal while the node refuses good tokens, because it does not know who is revoked.
 func (v Verifier) Doubt() error {

@@ -104,7 +104,7 @@ func (c Config) serveHealth(w http.ResponseWriter, _ *http.Request) {
 
 func (c Config) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	readiness, code := c.readiness(), http.StatusOK
-	passes := readiness.State == status.Ready
+	passes := readiness.State == status.Ready && !c.Revocations.Starting()
 	if r.URL.Query().Has("balancer") {
 		passes = c.InService()
 	}
