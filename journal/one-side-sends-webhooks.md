@@ -20,6 +20,9 @@ Members that stand in may differ if a node with an earlier name joins one side d
 
 **At the heal** the waiting side may have a start that is older than one that was sent, with no end between. Sending it makes a start follow a start, and an end before the second would be false. So it is dropped, and the session gets a takeover if it is on air.
 `TestEveryEventIsDeliveredWhateverOriginsMiss` had to excuse exactly that case.
+Seed 144 of 200 then still had a false end: the waiting side's copy said that its session was last on air 0.4 s before the other start, although it went on for 3 s more. Such a session now gets an end only after a goodbye, or a gap of 10 s.
+
+At 1483a7da, `webhooks-of-both-sides` fails 20 of 20 seeds, `webhooks-outlast-their-origin` 4 of 4 and `webhooks-beside-packagers` 8 of 8. Now each passes 200. `webhooks-without-the-only-voter` passes in both, and guards against what a plain majority of the voters would have cost.
 
 ## Packagers
 

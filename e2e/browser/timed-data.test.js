@@ -43,6 +43,7 @@ test('messages and SEI come with their frames, once each, and a late joiner gets
   t.diagnostic(`events came ${lags} ms after their frames`);
   assert.ok(lags.every((ms) => Math.abs(ms) < IN_STEP_MS));
   assert.ok(events.some(({ type, text }) => type === 'sei' && text.startsWith('from the encoder')));
+  assert.ok(!events.some(({ type, text }) => type === 'sei' && /^[0-9a-f]{16}$/.test(text)), 'the key of a post was taken for SEI of the encoder');
 
   await cluster.send([{ stream: 'cam1' }]); // for which the page opens a second session, beside its first
   await plays(page, 'cam1');

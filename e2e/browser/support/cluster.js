@@ -91,7 +91,8 @@ export class Cluster {
    * @param {string} body
    */
   async post(stream, body) {
-    const response = await fetch(`${this.door}/messages/cup/${stream}`, { method: 'POST', body, headers: { Authorization: `Bearer ${this.publishToken}` } });
+    const headers = { Authorization: `Bearer ${this.publishToken}`, 'Idempotency-Key': crypto.randomUUID() };
+    const response = await fetch(`${this.door}/messages/cup/${stream}`, { method: 'POST', body, headers });
     assert.equal(response.status, 204, await response.text());
   }
 

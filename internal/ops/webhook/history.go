@@ -130,11 +130,22 @@ func (h *History) merge(other History) {
 	events := h.events()
 	if i := slices.IndexFunc(events, earlier.Latest.sameID); i >= 0 && i+1 < len(events) && earlier.Latest.live() {
 		end, next := earlier.end(OriginLost), events[i+1]
-		needed := h.isPast(next) || next.At-end.At > endGrace.Milliseconds() // otherwise that start becomes a takeover
+		// A short gap may only show how old the copy is. It gets no end if the second start can become a takeover, or the first be dropped.
+		needed := next.At-end.At > endGrace.Milliseconds() || h.isPast(next) && (earlier.Goodbye || h.toldLive(events[:i+1]))
 		if next.Type == Started && needed && end.At < next.At && !next.Airing.is(end.Airing) {
 			h.enqueue(end)
 		}
 	}
+}
+
+// toldLive reports whether the receiver has had one of some events that puts a session on air, with no end after it.
+func (h *History) toldLive(events []Event) bool {
+	for _, event := range slices.Backward(events) {
+		if !event.live() || h.isPast(event) {
+			return event.live()
+		}
+	}
+	return false
 }
 
 // reconcile makes the pending events fit the others, since origins that were apart may have counted the same outage differently.

@@ -127,6 +127,18 @@ func TestASessionThatOnlyADeadOriginKnewGetsItsEnd(t *testing.T) {
 	expectSent(t, &first, 210, 0, "ended 109 origin-lost")
 }
 
+// As a split heals, a copy that was made seconds earlier may arrive first.
+func TestASessionThatWaitedBeyondASplitGetsNoEndForTheAgeOfItsCopy(t *testing.T) {
+	for lastSeen, want := range map[int64]string{198: "", 150: "started 100, ended 149 origin-lost"} {
+		var waiting, sending tracker
+		showRounds(&waiting, 100, lastSeen, onAirSince(100))
+		showRounds(&sending, 200, 202, onAirSince(200))
+		expectSent(t, &sending, 202, 0, "started 200")
+		pass(&waiting, &sending, 203)
+		expectSent(t, &sending, 203, 0, want)
+	}
+}
+
 func TestOriginsThatSeeDifferentSessionsDoNotOutbidEachOther(t *testing.T) {
 	var near, far tracker
 	both := onAirSince(100)
