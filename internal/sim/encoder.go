@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/client/publish"
-	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/media/codec/vp8"
 )
 
 // backlogPace is how many frames an encoder that is behind sends in the time of one.
@@ -31,22 +29,26 @@ type encoder struct {
 	lost    time.Duration // by its clock
 	wasOff  bool
 	waiting []encoded
+
+	last       picture
+	references uint8 // in its group so far
 }
 
 type encoded struct {
 	session     *publish.Session
 	picture     picture
-	size        int
+	payloads    [][]byte
 	due, filmed time.Duration
 }
 
 // take encodes the camera's next picture, and sends those that are due.
-func (e *encoder) take(session *publish.Session, p picture, size int, interval time.Duration) {
+func (e *encoder) take(session *publish.Session, p picture, size int, s stream) {
 	off := now() < max(e.offTill, e.begins)
 	if p.key = p.key || e.wasOff; !off {
-		e.waiting = append(e.waiting, encoded{session, p, size, now() + e.lag, now() - e.lost})
+		payloads := e.encode(p, size, s)
+		e.waiting = append(e.waiting, encoded{session, p, payloads, now() + e.lag, now() - e.lost})
 	} else if e.stopsClock {
-		e.lost += interval
+		e.lost += s.interval()
 	}
 	e.wasOff = off
 	for range backlogPace {
@@ -55,6 +57,25 @@ func (e *encoder) take(session *publish.Session, p picture, size int, interval t
 		}
 		f := e.waiting[0]
 		e.waiting = slices.Delete(e.waiting, 0, 1)
-		f.session.WriteVideo(int(p.layer), time.Now().Add(f.filmed-now()), f.picture.key, vp8.Format{}.Pack(f.picture.encode(f.size), media.MaxPayload))
+		f.session.WriteVideo(int(p.layer), time.Now().Add(f.filmed-now()), f.picture.key, f.payloads)
 	}
+}
+
+// encode decides whether a picture is a reference, and codes it.
+func (e *encoder) encode(p picture, size int, s stream) [][]byte {
+	if p.key {
+		e.references = 0
+	} else if s.disposable > 0 {
+		p.disposable, p.afterDisposable = !e.last.disposable, e.last.disposable
+		share := 1 - s.disposable
+		if p.disposable {
+			share = s.disposable
+		}
+		size = int(2 * share * float64(size))
+	}
+	payloads := s.coding().pack(p, size, e.references)
+	if e.last = p; !p.disposable {
+		e.references++
+	}
+	return payloads
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"hash/crc32"
 	"io"
 	"net/http"
 	"strconv"
@@ -33,9 +32,10 @@ var mainStream = media.StreamID{Broadcast: broadcast, Stream: streamName}
 
 // stream describes what the sender sends.
 type stream struct {
-	frameRate int
-	bitrates  [media.MaxLayers]int // lowest first
-	keyRatio  int                  // if not keyframeRatio
+	frameRate  int
+	bitrates   [media.MaxLayers]int // lowest first
+	keyRatio   int                  // if not keyframeRatio
+	disposable float64              // the share of its deltas' bytes in frames that no other refers to, which every second frame then is
 }
 
 func (s stream) interval() time.Duration { return time.Second / time.Duration(s.frameRate) }
@@ -48,43 +48,6 @@ func (s stream) frameSize(layer int, key bool) int {
 		return ratio * delta
 	}
 	return delta
-}
-
-// picture is the truth that a frame carries about itself. A delta depends on the picture before it, of the same layer.
-type picture struct {
-	number uint32 // it was taken so many frame intervals after the world began
-	layer  uint8
-	key    bool
-}
-
-// A frame is a VP8 keyframe's header, or as many bytes of a delta; its picture; filling; and a checksum.
-const numberAt, layerAt, pictureEnd = 10, 14, 15
-
-func (p picture) encode(size int) []byte {
-	frame := make([]byte, max(size, pictureEnd+crc32.Size)-crc32.Size)
-	if frame[0] = 1; p.key {
-		copy(frame, "\x00\x00\x00\x9d\x01\x2a")
-		binary.LittleEndian.PutUint16(frame[6:], 320<<p.layer)
-		binary.LittleEndian.PutUint16(frame[8:], 180<<p.layer)
-	}
-	binary.BigEndian.PutUint32(frame[numberAt:], p.number)
-	frame[layerAt] = p.layer
-	return binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(frame))
-}
-
-// readPicture reads the start of a frame.
-func readPicture(frame []byte) picture {
-	return picture{number: binary.BigEndian.Uint32(frame[numberAt:]), layer: frame[layerAt], key: frame[0]&1 == 0}
-}
-
-func isWhole(frame []byte) bool {
-	end := len(frame) - crc32.Size
-	return end >= pictureEnd && binary.BigEndian.Uint32(frame[end:]) == crc32.ChecksumIEEE(frame[:end])
-}
-
-// follows reports whether a decoder that has just had the given picture can take this one.
-func (p picture) follows(last picture) bool {
-	return p.key || p.layer == last.layer && p.number == last.number+1
 }
 
 // sender is a camera on the real publisher. Like a browser, it answers any request with a keyframe on every layer.
@@ -112,7 +75,7 @@ func (w *world) publishAs(id media.StreamID, query string) *sender {
 	machine, doors := w.newClient(simnet.Path{Delay: cmp.Or(w.layout.senderDelay, 5*time.Millisecond)}), w.doors(w.origins)
 	s.machine = machine
 	config := publish.Config{
-		Endpoint: doors[0] + "/whip/" + id.String() + query, Doors: doors[1:], Codec: media.VP8, Audio: w.layout.sound, Observer: s, Began: func() { s.keyDue = true },
+		Endpoint: doors[0] + "/whip/" + id.String() + query, Doors: doors[1:], Codec: w.layout.stream.coding().codec(), Audio: w.layout.sound, Observer: s, Began: func() { s.keyDue = true },
 		Signaller: dial.Signaller{
 			Client: httpClient(machine),
 			Token:  must(token.Sign(w.ring, token.Scope{Action: token.Publish, Broadcast: id.Broadcast}, time.Now().Add(time.Hour))),
@@ -166,7 +129,7 @@ func (s *sender) film(publisher *publish.Publisher) {
 		}
 		for layer := range media.MaxLayers {
 			size := int(float64(stream.frameSize(layer, key)) * s.gain * between(s.world, 0.8, 1.2))
-			s.encoders[layer].take(session, picture{uint32(number - s.behind/stream.interval()), uint8(layer), key}, size, stream.interval())
+			s.encoders[layer].take(session, picture{number: uint32(number - s.behind/stream.interval()), layer: uint8(layer), key: key}, size, stream)
 		}
 	}
 }

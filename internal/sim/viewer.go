@@ -17,7 +17,6 @@ import (
 	"spillway.example/spillway/internal/client/viewer"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/assemble"
-	"spillway.example/spillway/internal/media/codec/vp8"
 	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/sim/simnet"
 )
@@ -207,8 +206,8 @@ func (v *watcher) Frame(_ mono.Time, line int, codec media.Codec, frame *assembl
 		v.sounds = append(v.sounds, sound{now(), binary.BigEndian.Uint32(frame.Payloads[0][1:])})
 		return
 	}
-	var err error
-	if v.frame, err = (vp8.Format{}).Unpack(v.frame[:0], frame.Payloads); err != nil || !isWhole(v.frame) {
+	got, whole := v.world.layout.stream.coding().unpack(&v.frame, frame.Payloads)
+	if !whole {
 		v.world.failf("P1: viewer %d got a damaged frame at %v", v.id, now())
 		return
 	}
@@ -216,16 +215,16 @@ func (v *watcher) Frame(_ mono.Time, line int, codec media.Codec, frame *assembl
 	if len(v.frames) > 0 {
 		last = v.frames[len(v.frames)-1].picture
 	}
-	v.frames = append(v.frames, shown{now(), readPicture(v.frame)})
-	v.checkOrder(readPicture(v.frame), last, "at its decoder")
+	v.frames = append(v.frames, shown{now(), got})
+	v.checkOrder(got, last, "at its decoder")
 }
 
 // tap holds the fleet to P1 and P2 on a witness's wire, for as long as no path has lost a packet.
 func (v *watcher) tap(_ mono.Time, session, _ int, _ *rtp.Header, payload []byte) {
-	if !(vp8.Format{}).Begins(payload) || len(payload) <= pictureEnd {
+	got, begins := v.world.layout.stream.coding().peek(payload)
+	if !begins {
 		return
 	}
-	got := readPicture(payload[1:])
 	if session != v.wireSession {
 		if session < v.wireSession {
 			return // a draining edge's last frames

@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/h264"
+	"spillway.example/spillway/internal/media/codec/vp8"
+	"spillway.example/spillway/lab/synth"
+)
+
+// picture is the truth that a frame carries about itself. A delta refers to the last picture of its layer that is not disposable.
+type picture struct {
+	number          uint32 // it was taken so many frame intervals after the world began
+	layer           uint8
+	key             bool
+	disposable      bool
+	afterDisposable bool // so it refers to the picture before last
+}
+
+// follows reports whether a decoder that has just had the given picture can take this one.
+func (p picture) follows(last picture) bool {
+	reference, kept := p.number-1, last.number
+	if p.afterDisposable {
+		reference--
+	}
+	if last.disposable {
+		kept--
+	}
+	return p.key || p.layer == last.layer && reference == kept
+}
+
+// coding is how a stream's pictures travel. Its headers are real, and no decoder could play what follows them.
+type coding interface {
+	codec() media.Codec
+	// pack returns a frame of about the given size, which has so many references before it in its group.
+	pack(p picture, size int, references uint8) [][]byte
+	// unpack reports whether the payloads are a whole frame. It may use scratch.
+	unpack(scratch *[]byte, payloads [][]byte) (picture, bool)
+	// peek reports whether a picture begins in the payload.
+	peek(payload []byte) (picture, bool)
+}
+
+// coding returns H.264 for a stream with disposable frames, since an origin can prove no others.
+func (s stream) coding() coding {
+	if s.disposable > 0 {
+		return asH264{}
+	}
+	return asVP8{}
+}
+
+// asVP8 makes a frame of a keyframe's header, or as many bytes of a delta; its picture; filling; and a checksum.
+type asVP8 struct{ vp8.Format }
+
+const numberAt, layerAt, pictureEnd = 10, 14, 15
+
+func (asVP8) codec() media.Codec { return media.VP8 }
+
+func (c asVP8) pack(p picture, size int, _ uint8) [][]byte {
+	frame := make([]byte, max(size, pictureEnd+crc32.Size)-crc32.Size)
+	if frame[0] = 1; p.key {
+		copy(frame, "\x00\x00\x00\x9d\x01\x2a")
+		binary.LittleEndian.PutUint16(frame[6:], 320<<p.layer)
+		binary.LittleEndian.PutUint16(frame[8:], 180<<p.layer)
+	}
+	binary.BigEndian.PutUint32(frame[numberAt:], p.number)
+	frame[layerAt] = p.layer
+	return c.Pack(binary.BigEndian.AppendUint32(frame, crc32.ChecksumIEEE(frame)), media.MaxPayload)
+}
+
+func (c asVP8) unpack(scratch *[]byte, payloads [][]byte) (picture, bool) {
+	frame, err := c.Unpack((*scratch)[:0], payloads)
+	end := len(frame) - crc32.Size
+	if *scratch = frame; err != nil || end < pictureEnd || binary.BigEndian.Uint32(frame[end:]) != crc32.ChecksumIEEE(frame[:end]) {
+		return picture{}, false
+	}
+	return c.read(frame), true
+}
+
+func (c asVP8) peek(payload []byte) (picture, bool) {
+	if !c.Begins(payload) || len(payload) <= pictureEnd {
+		return picture{}, false
+	}
+	return c.read(payload[1:]), true
+}
+
+func (asVP8) read(frame []byte) picture {
+	return picture{number: binary.BigEndian.Uint32(frame[numberAt:]), layer: frame[layerAt], key: frame[0]&1 == 0}
+}
+
+// asH264 makes a frame of one slice: its header, its picture as text, filling, and a checksum of those two as text.
+type asH264 struct{ h264.Format }
+
+const (
+	pictureMark, pictureText = "picture", "%d %d %t %t %t ;"
+	checksumText, sumDigits  = "%08x", 8
+	startCode                = "\x00\x00\x01"
+)
+
+func (asH264) codec() media.Codec { return media.H264 }
+
+func (c asH264) pack(p picture, size int, references uint8) [][]byte {
+	// The lab's parameter sets give frame_num eight bits. Default reference lists and marking follow it.
+	head := []byte{0, 0, 1, 0x41, 0x9a | references>>7, references << 1, 0x3f}
+	if p.disposable {
+		head[len(startCode)] = 0x01
+	} else if p.key {
+		sps, pps := must(synth.NewVideo(synth.VideoConfig{Height: 180 << p.layer})).ParameterSets()
+		head = bytes.Join([][]byte{nil, sps, pps, {0x65, 0x88, 0x80, 0x7f}}, []byte(startCode))
+	}
+	body := fmt.Appendf([]byte(pictureMark), pictureText, p.number, p.layer, p.key, p.disposable, p.afterDisposable)
+	body = append(body, bytes.Repeat([]byte{'.'}, max(size-len(head)-len(body)-sumDigits, 0))...)
+	return c.Pack(fmt.Appendf(append(head, body...), checksumText, crc32.ChecksumIEEE(body)), media.MaxPayload)
+}
+
+func (c asH264) unpack(scratch *[]byte, payloads [][]byte) (picture, bool) {
+	frame, err := c.Unpack((*scratch)[:0], payloads)
+	start, end := bytes.Index(frame, []byte(pictureMark)), len(frame)-sumDigits
+	if *scratch = frame; err != nil || start < 0 || start > end || string(frame[end:]) != fmt.Sprintf(checksumText, crc32.ChecksumIEEE(frame[start:end])) {
+		return picture{}, false
+	}
+	return c.peek(frame)
+}
+
+func (asH264) peek(payload []byte) (p picture, ok bool) {
+	_, text, found := bytes.Cut(payload, []byte(pictureMark))
+	if found {
+		_, err := fmt.Fscanf(bytes.NewReader(text), pictureText, &p.number, &p.layer, &p.key, &p.disposable, &p.afterDisposable)
+		ok = err == nil
+	}
+	return p, ok
+}
