@@ -228,4 +228,7 @@ type Stream struct {
 
 	// The owner uses no index of a track that rests, until its backups have a later State.
 	VideoRests, AudioRests bool
+
+	// Earlier goes on from Timestamps where frames have been passed over. The two are a cache.Recent.
+	Earlier []cache.SentFrame `codec:",omitempty"`
 }

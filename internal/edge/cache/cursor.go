@@ -56,7 +56,8 @@ type Cursor struct {
 	cutOff   bool      // nor any keyframe
 
 	hurried  bool // it has yet to ask for the keyframe that someone is waiting for
-	thinning bool // it passes over disposable frames
+	thinning bool // it has been told to pass over disposable frames
+	short    bool // it does so because its viewer is falling behind
 
 	position media.Position        // of the last frame taken
 	doubt    doubt                 // and its doubt

@@ -31,6 +31,54 @@ type FrameID struct {
 	Position uint32
 }
 
+// Recent describes the last video frames that an edge has sent, newest first, so that its heir can repair their packets.
+type Recent struct {
+	// Timestamps are those of the last frame and of the frames just before it on its track, as far as all of those were sent.
+	Timestamps []uint32
+	// Earlier are the frames that were sent before those. Release 0.7.1 skips them, and so repairs no packet with a frame that was passed over.
+	Earlier []SentFrame
+}
+
+// SentFrame is a frame's position, and the timestamp with which it was sent.
+type SentFrame struct{ Position, Timestamp uint32 }
+
+// Describe takes the last frames that the viewer was sent, and their timestamps. It leaves out those before the latest keyframe.
+func (c *Cursor) Describe(frames []*media.Frame, timestamps []uint32) (r Recent) {
+	if c.track == nil {
+		return r
+	}
+	f := c.track.reaching(c.position)
+	for i, sent := range frames {
+		if f != nil && f.Frame == sent {
+			r.Timestamps, f = append(r.Timestamps, timestamps[i]), c.track.at(f.number-1)
+		} else {
+			r.Earlier, f = append(r.Earlier, SentFrame{uint32(sent.Position), timestamps[i]}), nil
+		}
+		if sent.Key {
+			break
+		}
+	}
+	return r
+}
+
+// find returns the frames of a track that are described, as far as it has them, and their timestamps.
+func (r Recent) find(track *Track, last *Frame) (frames []*media.Frame, timestamps []uint32) {
+	for f, earlier := last, r.Earlier; f != nil; f = track.at(f.number - 1) {
+		switch {
+		case len(frames) < len(r.Timestamps):
+			frames, timestamps = append(frames, f.Frame), append(timestamps, r.Timestamps[len(frames)])
+		case len(earlier) > 0 && earlier[0].Position == uint32(f.Position):
+			frames, timestamps, earlier = append(frames, f.Frame), append(timestamps, earlier[0].Timestamp), earlier[1:]
+		case len(earlier) == 0 || !f.Disposable:
+			return frames, timestamps
+		}
+		if f.Key {
+			break
+		}
+	}
+	return frames, timestamps
+}
+
 // Followed returns the name of the publication in which the cursor has its place, or zero.
 func (c *Cursor) Followed() media.PublicationName {
 	if p := c.publication; p != nil && !c.unplaced && p.LiveAt() != 0 {
@@ -77,36 +125,32 @@ func MigratedCursor(stoppedAt mono.Time, store *Store, id media.StreamID, place 
 }
 
 // Continue looks for the last video frame that a handed-over cursor's last edge has sent, and takes up the layer behind it.
-// It reports false while that frame may still come, and the cursor then takes nothing. Otherwise it returns that frame and
-// those before it, so many at most and newest first. If there are none, the cursor begins at a keyframe.
-func (c *Cursor) Continue(now mono.Time, most int) (sent []*media.Frame, done bool) {
+// It reports false while that frame may still come, and the cursor then takes nothing. Otherwise it returns the recent frames,
+// newest first and with their timestamps. If it has not Begun by then, it begins at a keyframe.
+func (c *Cursor) Continue(now mono.Time, recent Recent) (sent []*media.Frame, timestamps []uint32, done bool) {
 	id := c.lastSent
 	if id == nil || !c.placed() || c.publication == nil {
-		return nil, id == nil
+		return nil, nil, id == nil
 	}
 	layers := c.publication.Layers()
 	i := slices.IndexFunc(layers, func(layer *Track) bool { return layer.slot == id.Slot })
 	if i < 0 || !c.continues() {
 		c.lastSent = nil
-		return nil, true
+		return nil, nil, true
 	}
 	track, position := layers[i], c.position.Nearest(id.Position)
 	last := track.reaching(position)
 	if last == nil && track.Running(now) {
-		return nil, false
+		return nil, nil, false
 	}
 	if c.lastSent = nil; last == nil || last.Position != position {
-		return nil, true
+		return nil, nil, true
 	}
 	c.track, c.target, c.next, c.name, c.doubt = track, track, last.number+1, c.seen.Name, doubtOf(last)
 	c.position, c.stamp = position, (position+c.shift).Nearest(c.seen.Timestamp)-c.shift
 	c.begun, c.inside, c.restamp, c.joined = true, true, false, position
-	for f := last; f != nil && len(sent) < most; f = track.at(f.number - 1) {
-		if sent = append(sent, f.Frame); f.Key {
-			break
-		}
-	}
-	return sent, true
+	sent, timestamps = recent.find(track, last)
+	return sent, timestamps, true
 }
 
 // continues reports whether the cursor has migrated into the very publication that the last edge was sending.

@@ -46,7 +46,8 @@ func (c *Cursor) Waited(now mono.Time) time.Duration {
 	return max(now.Sub(f.arrived)-c.held(now), 0)
 }
 
-// SkipStale leaps to a keyframe that the backlog would make late, or gives up the rest of a group that is.
+// SkipStale has a viewer that falls behind do without disposable frames. If that is not enough,
+// it leaps to a keyframe that the backlog would make late, or gives up the rest of a group that is.
 // A frame with none behind it is never given up, since the picture may rest on it.
 // If the keyframe that it counted on does not come, the viewer takes the group up again, and catches up as a joiner does.
 // Transit says how long some bytes would take to reach the viewer, beyond its path's own delay.
@@ -54,6 +55,7 @@ func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration)
 	if c.track == nil {
 		return
 	}
+	c.noteShortage(now, transit)
 	held := c.held(now)
 	late := func(f *Frame) bool {
 		return c.canSkip(c.track, f.Position) && now.Sub(f.arrived)-held+transit(f.size) > c.latest(f, transit)

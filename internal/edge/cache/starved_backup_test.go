@@ -21,7 +21,7 @@ func TestABackupWhoseFeedIsFarBehindRepeatsNoFrame(t *testing.T) {
 			backup := MigratedCursor(owner.now, &starved.Store, game, w.Place(&audio), true)
 			for range 100 {
 				backup.Follow()
-				backup.Continue(starved.now, 1)
+				backup.Continue(starved.now, Recent{})
 				if f, _ := backup.Next(starved.now); f != nil {
 					if instant(f) < owner.frame || backup.shift != 0 {
 						t.Errorf("frame %d follows frame %d, with a shift of %d", instant(f), owner.frame-1, backup.shift)

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -80,6 +81,55 @@ func TestThinningFreezesNoPicture(t *testing.T) {
 	}
 }
 
+func TestAViewerThatFallsBehindThinsBeforeItSkips(t *testing.T) {
+	s := newShow(t, layered(50, 2)...)
+	w := s.join(nil)
+	s.run(61, w)
+	for _, c := range []struct {
+		transit time.Duration
+		frames  int // of ten
+	}{{thinFrom, 10}, {thinFrom + time.Millisecond, 5}, {0, 10}} {
+		before := len(w.frames)
+		for range 10 {
+			s.run(1)
+			w.SkipStale(s.now, func(int) time.Duration { return c.transit })
+			w.look()
+		}
+		if got := len(w.frames) - before; got != c.frames {
+			t.Errorf("with frames %v in transit it took %d of ten", c.transit, got)
+		}
+	}
+}
+
+func TestAnHeirKnowsWhichFramesWereSent(t *testing.T) {
+	for thinnedUntil := 10; thinnedUntil <= 20; thinnedUntil++ {
+		s := newShow(t, layered(50, 2)...)
+		w := s.join(nil)
+		s.run(50, w)
+		w.frames = nil
+		s.run(4, w)
+		w.Thin(true)
+		s.run(thinnedUntil-4, w)
+		w.Thin(false)
+		s.run(20-thinnedUntil, w)
+		sent, timestamps := slices.Clone(w.frames), make([]uint32, len(w.frames))
+		slices.Reverse(sent)
+		for i := range timestamps {
+			timestamps[i] = uint32(1000 - i)
+		}
+		recent, place := w.Describe(sent, timestamps), w.Place(nil)
+		s.run(1)
+		// Release 0.7.1 reads only the timestamps.
+		for known, told := range map[int]Recent{len(sent): recent, len(recent.Timestamps): {Timestamps: recent.Timestamps}} {
+			heir := MigratedCursor(s.now, &s.Store, game, place, true)
+			heir.Follow()
+			if frames, stamps, _ := heir.Continue(s.now, told); known == 0 || !slices.Equal(frames, sent[:known]) || !slices.Equal(stamps, timestamps[:known]) {
+				t.Errorf("thinned until frame %d: from %+v the heir finds %d frames, want %d", thinnedUntil, told, len(frames), known)
+			}
+		}
+	}
+}
+
 func TestThinningKeepsEveryReferenceThroughChangesAndMigrations(t *testing.T) {
 	for seed := range testkit.Seeds(uint64(200)) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -88,7 +138,7 @@ func TestThinningKeepsEveryReferenceThroughChangesAndMigrations(t *testing.T) {
 		w := s.join(nil)
 		tick := func(times int) {
 			for range times {
-				w.Continue(s.now, 1)
+				w.Continue(s.now, Recent{})
 				s.run(1, w)
 			}
 		}

@@ -23,7 +23,7 @@ type Writer interface {
 type Batch struct {
 	runs   []run
 	bytes  int
-	probes run
+	probes []run
 
 	// A repair's payload begins with its original sequence number, so it is a copy.
 	copies   []byte
@@ -108,7 +108,7 @@ func (b *Batch) add(l *DownTrack, f *sentFrame, index, limit int, rtx bool) *run
 // Send writes and empties the batch.
 func (b *Batch) Send(w Writer, account *Account) Sent {
 	sent := Sent{First: account.numbered + 1}
-	if len(b.runs)+len(b.resends) == 0 && b.probes.track == nil {
+	if len(b.runs)+len(b.resends)+len(b.probes) == 0 {
 		return sent
 	}
 	row := b.lineUp()
@@ -125,13 +125,12 @@ func (b *Batch) Send(w Writer, account *Account) Sent {
 		sent.Bytes += p.Size()
 	}
 	account.settle(b.bytes, sent.Bytes)
-	if b.probes.track != nil {
-		b.write(&b.probes, &sent)
-		b.probes.track = nil
+	for i := range b.probes {
+		b.write(&b.probes[i], &sent)
 	}
 	w.WriteRTP(b.packets)
 	account.numbered += repair.Seq(sent.Numbered)
-	b.runs, b.resends, b.bytes = b.runs[:0], b.resends[:0], 0
+	b.runs, b.resends, b.probes, b.bytes = b.runs[:0], b.resends[:0], b.probes[:0], 0
 	b.copies, b.payloads, b.packets = b.copies[:0], b.payloads[:0], b.packets[:0]
 	return sent
 }

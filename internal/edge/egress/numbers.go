@@ -29,22 +29,21 @@ func (l *DownTrack) Continue(from Numbers, jump repair.Seq) {
 	l.seq, l.rtx = from.Next+jump, from.NextRTX+jump
 }
 
-// Timestamps returns those of the track's latest frames, so many at most and newest first.
-func (l *DownTrack) Timestamps(most int) (timestamps []uint32) {
+// Latest returns the track's latest frames and their timestamps, so many at most and newest first.
+func (l *DownTrack) Latest(most int) (frames []*media.Frame, timestamps []uint32) {
 	for f := l.history.find(l.seq - 1); f.Frame != nil && len(timestamps) < most; f = l.history.find(f.first - 1) {
-		timestamps = append(timestamps, f.timestamp)
+		frames, timestamps = append(frames, f.Frame), append(timestamps, f.timestamp)
 	}
-	return timestamps
+	return frames, timestamps
 }
 
-// Remember lets a track repair the last frames that another edge sent, given newest first with their Timestamps.
+// Remember lets a track repair the last frames that another edge sent, given as Latest returns them.
 // Call it after Continue with no jump, and before Begin. A track without RTX ignores them: its repairs reuse their indexes,
 // which only the edge that wrote those packets may do.
 func (l *DownTrack) Remember(frames []*media.Frame, timestamps []uint32) {
 	if l.exact {
 		return
 	}
-	frames = frames[:min(len(frames), len(timestamps))]
 	first := l.seq
 	for _, f := range frames {
 		first -= repair.Seq(len(f.Payloads))

@@ -81,6 +81,7 @@ func (tx *Sender) gatherVideo(now mono.Time, main *stream, limit int) {
 		tx.finishLateFrame(now, &tx.streams[i], limit)
 		tx.protect(now, &tx.streams[i])
 		tx.probeTail(now, &tx.streams[i])
+		tx.showRTX(&tx.streams[i])
 	}
 }
 

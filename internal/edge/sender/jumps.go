@@ -45,7 +45,7 @@ func (tx *Sender) RestIdleTracks(now mono.Time) (change Change) {
 }
 
 // ExerciseSSRCs gives a packet to every SSRC that does not rest, and reports false if it cannot yet.
-// RTX carries nothing on a clean path, so each stream's last packet is sent once more.
+// RTX carries nothing on a clean path, so it gets an empty packet. A track without RTX repeats its last packet, which SRTP drops if the viewer has it.
 func (tx *Sender) ExerciseSSRCs(now mono.Time) bool {
 	for i := range tx.streams {
 		s := &tx.streams[i]
@@ -56,12 +56,24 @@ func (tx *Sender) ExerciseSSRCs(now mono.Time) bool {
 		}
 	}
 	for i := range tx.streams {
-		if s := &tx.streams[i]; !s.listening && !s.videoRests {
+		switch s := &tx.streams[i]; {
+		case s.listening || s.videoRests:
+		case s.video.HasRTX():
+			s.showsRTX = true
+		default:
 			tail, _ := s.video.Tail()
 			s.asked.Add(tail)
 		}
 	}
 	return true
+}
+
+// showRTX gathers that empty packet.
+func (tx *Sender) showRTX(s *stream) {
+	if s.showsRTX {
+		s.showsRTX = false
+		tx.shard.batch.ShowRTX(&s.video)
+	}
 }
 
 // WakeTracks wakes those that have something to carry, and reports whether there were any. Nothing may then be sent until the backups know.

@@ -44,7 +44,11 @@ func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.S
 			stream.Place = s.frames.Place(nil)
 		}
 		if cut == CleanCut && s.video.Idle() && !tx.startInDoubt(s, checkedAt) {
-			stream.Timestamps = append(s.video.Timestamps(repairableFrames), s.inherited...)
+			recent := s.inherited
+			if s.frames.Begun() {
+				recent = s.frames.Describe(s.video.Latest(repairableFrames))
+			}
+			stream.Timestamps, stream.Earlier = recent.Timestamps, recent.Earlier
 		} else {
 			stream.Place.Last = nil
 		}
@@ -67,7 +71,8 @@ func (tx *Sender) Restore(m backup.Migration) {
 	tx.askForDelay(tx.playout.Delay())
 	for i, was := range m.Streams {
 		stream := &tx.streams[i]
-		stream.wanted, stream.muted, stream.jumped, stream.inherited = was.Layer, was.Muted, !m.HandedOver, was.Timestamps
+		stream.wanted, stream.muted, stream.jumped = was.Layer, was.Muted, !m.HandedOver
+		stream.inherited = cache.Recent{Timestamps: was.Timestamps, Earlier: was.Earlier}
 		stream.jumpUnreported, stream.carried = stream.jumped, was.Carried
 		stream.frames = cache.MigratedCursor(m.StoppedAt, &tx.shared.Source.Store, stream.id, was.Place, m.HandedOver)
 		stream.videoRests = was.VideoRests
@@ -93,13 +98,14 @@ func trackJump(m backup.Migration, rests bool) repair.Seq {
 func (tx *Sender) ContinueStreams(now mono.Time) (pending bool) {
 	for i := range tx.streams {
 		s := &tx.streams[i]
-		sent, done := s.frames.Continue(now, repairableFrames)
-		if len(sent) > 0 {
-			s.video.Remember(sent, s.inherited)
+		begun := s.frames.Begun()
+		sent, timestamps, done := s.frames.Continue(now, s.inherited)
+		if !begun && s.frames.Begun() {
+			s.video.Remember(sent, timestamps)
 			s.served, s.opening = now, opening{done: true, arrived: true}
 		}
 		if done {
-			s.inherited = nil
+			s.inherited = cache.Recent{}
 		} else {
 			pending = true
 		}

@@ -37,7 +37,8 @@ type stream struct {
 
 	backedUp       media.PublicationName // the latest of which the viewer's backup has been told
 	carried        int                   // as backup.Stream has it from the last edge
-	inherited      []uint32              // the timestamps of the last frames that another edge sent, until this one has found those
+	showsRTX       bool                  // its next batch is to have an empty packet on the RTX SSRC
+	inherited      cache.Recent          // the last frames that another edge sent, until this one has found those
 	jumpUnreported bool                  // a migration has made its numbers jump, and no receiver report has covered that yet
 	jumped         bool                  // a migration has made its numbers jump, and the viewer has yet to ask for a keyframe because of that
 
