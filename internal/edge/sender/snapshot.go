@@ -102,6 +102,9 @@ func (tx *Sender) ContinueStreams(now mono.Time) (pending bool) {
 		sent, timestamps, done := s.frames.Continue(now, s.inherited)
 		if !begun && s.frames.Begun() {
 			s.video.Remember(sent, timestamps)
+			for _, f := range sent { // the viewer has earned repairs with them, and may have lost them all
+				tx.repairs.budget.earn(len(f.Payloads), mostRepairs)
+			}
 			s.served, s.opening = now, opening{done: true, arrived: true}
 		}
 		if done {
