@@ -13,6 +13,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [One timeline for a sender's tracks](one-timeline.md)
 - [Equal packets: re-cut at the origin, pad at the edge](equal-packets.md)
 - [An edge releases only whole frames](whole-frames.md)
+- [Frames that a viewer can do without](disposable-frames.md)
 - [The last flight of an encoder's handshake](last-flight.md)
 - [When a publisher gives its origin up](publishing-again.md)
 - [What is taken from an offer](offers.md)

@@ -20,7 +20,7 @@ Model testers also left these leads. A lone origin refused senders for 5 s as ha
 Thirteen more campaigns at 872eb005, with far zones, TCP and ICE restarts, showed no damaged or repeated frame, no excess keyframe request and no missed revocation. Those testers' leads are not traced either. Edges went on dialling stopped relays, and their goroutines rose from 80 to 150 over 60 replacements. Origins of two releases sent `takeover` after `ended`. Stalls of a sender twice cost confirmed messages, which [is fixed](long-takeover-loses-messages.md). GStreamer 1.22's `playbin` played no HLS. A far zone had a gap of 5.5 s after two faults.
 A ladder's feed of one slide in 3 s was ended as over 2 s behind. Distant stock viewers lost frames after ICE restarts. `faults/bad-viewers` missed its limit on memory at 300 viewers, and `e2e/upgrade` failed once on a busy machine, with its output lost.
 
-A model tester's 32 campaigns at bee984ae, with about 9,000 viewers and 25 million frames, showed no damaged, repeated or reordered frame, no excess keyframe request and no missed revocation. Five stock viewers' delta frames lacked their reference; the four that were traced came during their own ICE restarts.
+A model tester's 32 campaigns at bee984ae, with about 9,000 viewers and 25 million frames, showed no damaged, repeated or reordered frame, no excess keyframe request and no missed revocation. Five stock viewers' delta frames lacked their reference; the four that were traced came during their own ICE restarts. [That was the test client's fault](delta-frames-after-a-jump.md).
 That tester and two others left these leads, none of which was traced:
 
 - Posts got `not-live` for up to 0.6 s after a sender of one picture a second had reconnected. That [is fixed](long-takeover-loses-messages.md).

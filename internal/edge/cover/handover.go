@@ -94,6 +94,9 @@ func (c *Cover) planIsReady(now mono.Time) bool {
 		c.plan.stage, patience = lowering, LongestHandOver
 	}
 	begun := c.inherited || !c.sender.AwaitsFirstFrame() // a backup would pass over the cached group with which a newcomer begins
+	if begun && !c.sender.BetweenFrames(sender.Limits{}) {
+		c.sender.EndFrames()
+	}
 	return begun && c.sender.BetweenFrames(c.Limits()) || now.Sub(c.plan.since) > patience
 }
 

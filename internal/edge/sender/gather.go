@@ -83,15 +83,16 @@ func (tx *Sender) gatherVideo(now mono.Time, main *stream, limit int) {
 		tx.probeTail(now, &tx.streams[i])
 		tx.showRTX(&tx.streams[i])
 	}
+	tx.progress.ending = false
 }
 
-// finishLateFrame gathers the rest of a delta frame that cannot wait for another tick. A deadline is checked only before a frame is begun.
+// finishLateFrame gathers the rest of a delta frame that cannot wait for another tick, or that a hand-over waits for. A deadline is checked only before a frame is begun.
 func (tx *Sender) finishLateFrame(now mono.Time, s *stream, limit int) {
-	if s.video.Idle() || limit == 0 {
+	if s.video.Idle() || limit == 0 && !tx.progress.ending {
 		return
 	}
 	last, _ := s.video.Tail()
-	if f := s.video.FrameOf(last); f != nil && !f.Key && tx.delivery(now, s, f).lateness >= finishFrom {
+	if f := s.video.FrameOf(last); f != nil && !f.Key && (tx.progress.ending || tx.delivery(now, s, f).lateness >= finishFrom) {
 		s.gatherFrame(now, &tx.shard.batch, limit+max(limit, leastOvershoot))
 	}
 }

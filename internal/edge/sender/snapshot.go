@@ -144,6 +144,9 @@ func (tx *Sender) BetweenFrames(limits Limits) bool {
 	return true
 }
 
+// EndFrames has this tick finish the delta frames in hand. On a full link a tick seldom ends where a frame does, and without feedback the pacer stops in mid-frame.
+func (tx *Sender) EndFrames() { tx.progress.ending = true }
+
 // Measured reports whether the viewer's link has been.
 func (tx *Sender) Measured() bool { return tx.link.Capacity() != 0 }
 

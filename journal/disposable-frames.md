@@ -1,0 +1,78 @@
+# Frames that a viewer can do without
+
+**Problem.** Every delta frame counted as a reference for the next. So an edge that was short of bits for a viewer had two means, a lower layer and a skip, and both wait for a keyframe.
+Browsers with temporal layers make frames that nothing refers to: every second one, with 29 to 35% of the bytes in two recordings of Chromium.
+
+## The contract
+
+`media.Frame.Disposable` says that every other frame decodes to the same picture without this one, and that it carries nothing else. False means "not proved".
+
+| Option | Verdict |
+|---|---|
+| Trust the sender's label: a temporal id, or the dependency descriptor | No. A wrong label gives a damaged picture, and ffmpeg labels nothing |
+| The origin proves it from the frame's bytes | Chosen. Each codec's `Recutter` does so, and an edge never looks inside. AV1 would need `refresh_frame_flags` 0, and VP8 a frame that refreshes no buffer and no probabilities |
+| A level and a sync mark for every frame now | Left for the middle level. It needs other proofs, and fits beside this mark as two more flags |
+
+The mark is the seventh flag of a chunk. Release 0.7.1 skips it and passes the chunk's bytes on, so an older edge sends every frame, and an older origin marks none. No protocol version was needed.
+
+## The proof for H.264
+
+`h264/disposable.go` has the reasons, by the sections of the standard.
+
+| A frame is kept if | Because |
+|---|---|
+| A slice has `nal_ref_idc` above 0 | It is a reference |
+| Its `frame_num` is not the one that was due, or three references have yet to count up by one | A gap makes a decoder invent references. An encoder that gives every picture a number would show a gap at each drop |
+| It is a field | The decoder pairs it with the next |
+| It brings a parameter set that viewers lack | Later frames use that |
+| It has a unit other than slices, prefixes, filler and SEI | An end of sequence changes the decoder's state |
+| Its SEI is other than timing, filler or empty captions, or the origin adds a timed message | A viewer would miss that |
+
+An encoder with captions puts them in every frame, mostly as padding. Keeping all of those would leave such a stream nothing disposable.
+
+`TestRealStreamsDecodeTheSameWithoutTheirDisposableFrames` decodes each stream with ffmpeg, whole and thinned, and compares the pictures' checksums. All were equal.
+
+| Stream | Disposable pictures | Their bytes |
+|---|---|---|
+| Chromium with L1T2, 640 wide | 197 of 400 | 35% |
+| Chromium with L1T3 | 197 of 400 | 29% |
+| x264 without B-frames | 0 of 200 | 0 |
+| x264 with one B-frame, or a pyramid of three | 95 of 200 each | 29% |
+| x264, interlaced, with three B-frames | 140 of 200 | 53% |
+
+## The cursor
+
+`Cursor.passOver` moves past a disposable frame only once its successor has come, since the picture may rest on the last frame. It leaves at most 150 ms between two pictures, so slides lose nothing.
+Packets are numbered as they are sent, so the viewer sees no gap.
+
+**A trap at a hand-over.** The heir rebuilt the numbers of the last 50 frames by walking back through its own cache. After thinning it would have repaired a packet with bytes of another frame.
+Sending it a mask of the frames passed over is not safe, because 0.7.1 would skip the mask. So `Timestamps` now ends at the first such frame, and a new field names the earlier ones by position.
+With the old description, 19 of 20 seeds of `thinned-hand-over` fail. Without the new field, 20 do.
+
+That schedule also showed two faults of any hand-over on a full link, in 3 of 200 seeds. The heir had 64 repairs for half a second of lost packets, and now gets those that the viewer had earned.
+And a tick seldom ended where a frame did, so the hand-over waited until the viewer counted as unreached. A planned hand-over now finishes the delta frame in hand.
+
+## When a viewer thins by itself
+
+A live viewer thins while its next frame would arrive over 300 ms late. These are means of 16 seeds, with six or nine viewers each, in the simulation. "Frozen" counts gaps over 200 ms.
+
+| Link | Figure | Never | From 150 ms | **From 300 ms** | 300 ms, and while waiting for a lower layer | 450 ms, likewise |
+|---|---|---|---|---|---|---|
+| Halved, three layers | Frozen | 6.9% | 5.2% | 5.1% | 5.1% | 5.6% |
+| | Longest gap | 0.67 s | 0.52 s | 0.51 s | 0.51 s | 0.54 s |
+| | Frames shown | 91.7% | 91.8% | 92.4% | 92.4% | 91.8% |
+| 70 to 95% of the top layer | Frozen | 1.2% | 1.2% | 1.1% | 1.1% | 1.1% |
+| | Frames shown | 97.8% | 96.0% | 97.1% | 95.8% | 95.6% |
+| 88 to 98% of the only layer | Runs that skip a group's end | 16 | 0 | 0 | 0 | 16 |
+| | Frames shown | 88.4% | 81.6% | 81.6% | 81.6% | 87.2% |
+| 115 to 140% of the top layer | Frames shown | 99.5% | 99.2% | 99.5% | 99.5% | 99.5% |
+| Mobile | Frozen | 29.9% | 29.7% | 30.3% | 30.1% | 29.8% |
+| | Frames shown | 98.2% | 96.0% | 97.9% | 97.5% | 98.0% |
+
+The gain is small, as expected: a halved link lacks more than 30%. Thinning also shows fewer frames than a skip does, since the frames that it drops are the small ones.
+`Cursor.Thin` is for a controller that knows of a shortage sooner. Nothing calls it yet.
+
+## The judge
+
+A synthetic frame's truth says whether it is disposable, and names its real reference. The judge keeps one reference, as the decoder does.
+A dropped disposable frame breaks no promise, but counts against the viewer's bitrate as a frame of the mean size, which is more than it was worth.
