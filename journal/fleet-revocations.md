@@ -51,6 +51,12 @@ Failovers and reconnecting senders are exempt, or a fleet without a majority wou
 
 The 3 s for which voters collect then came to every lone node, and a stock encoder that started with it was refused. A node that lacks no voter now holds such a request until it knows.
 
+A held offer then looked stale to the door's intake, which refused it after all. The hold is now left out of an offer's age, and `/readyz` waits for its end.
+
+A seed behind NAT, or given as `127.0.0.1` while it advertises another address, names no member. Such a node would have taken no token for ever, so it reads a member that says that it votes. It cannot confirm a change.
+
+A new fleet with two of its three voters no longer serves, though it did without directories. It looks exactly like one whose third voter is away with the only disk that is left, so I kept it shut.
+
 ## A start without every voter
 
 One dead machine kept all doors shut after a power cut. If W of N disks confirm a change, N - W + 2 of them have it on two, of which one may be old. With three voters that is all three.

@@ -23,7 +23,7 @@ type Config struct {
 	Zone     string   `help:"Viewers and edges stay within their zone while it has room."`
 	ZoneOnly bool     `help:"Have this front door seat viewers only in its zone, and refuse them when that has no room."`
 	Join     []string `placeholder:"HOST:PORT" help:"Gossip addresses of other nodes; any one that answers is enough."`
-	Voters   []string `placeholder:"HOST:PORT" help:"Gossip addresses of three or five nodes, the same at every node. A majority of them permits keyframe requests to senders with a priority (default: --join, or else this node alone)."`
+	Voters   []string `placeholder:"HOST:PORT" help:"Gossip addresses of three or five nodes, the same at every node. They keep revocations, so a node that starts needs them, and a majority permits keyframe requests to senders with a priority (default: --join, or else this node alone)."`
 
 	HTTP            string   `default:":8080" help:"The front door: WHIP, WHEP and the pages."`
 	NoDoor          bool     `help:"Open no front door, so that no crowd's requests take this node's network path. Other nodes' doors send it its clients."`

@@ -20,7 +20,7 @@ func (n *Node) openRevocations() error {
 		n.log.Warn("the list of members is begun again, so revoke may not name a node that is cut off", "error", err)
 	}
 	n.revocations = revocation.New(revocation.Config{
-		Peers: n.peers(), Store: store, Roll: roll, Voters: n.fleet.Voters, VotersID: n.fleet.VotersID, Joined: n.fleet.Joined, Called: n.fleet.Called,
+		Peers: n.peers(), Store: store, Roll: roll, Voters: n.fleet.VotersOrStandIns, NamedVoters: n.fleet.Voters, VotersID: n.fleet.VotersID, Joined: n.fleet.Joined, Called: n.fleet.Called,
 		Changed: n.endRevokedSessions, File: n.plan.revocations, Rumour: n.fleet.Revocations(), NewFleet: n.machine.NewFleet, Shortcuts: n.machine.Revocations,
 	})
 	n.closeState(n.revocations.Close)

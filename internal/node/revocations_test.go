@@ -2,8 +2,11 @@ package node
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -79,6 +82,41 @@ func TestANodeThatIsAboutToKnowWhoIsRevokedIsNotReadyAndHoldsAnOffer(t *testing.
 		}
 		c.expect(c.do(http.MethodGet, n.adminURL()+"/readyz", ""), http.StatusOK, "")
 	})
+}
+
+func TestANodeWhoseSeedGoesByAnotherAddressLearnsWhoIsRevoked(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, folders := newCluster(t), []string{t.TempDir(), t.TempDir()}
+		voter := c.add("voter", "origin", func(c *Config) { c.StateDir = folders[0] })
+		c.eventually("the voter has caught up", func() bool { return voter.verifier().Doubt() == nil })
+		testkit.Must(status.Client{URL: voter.adminURL()}.Revoke(c.Context(), status.RevocationRequest{Holders: []string{"eve"}}))
+		edge := c.add("edge", "edge", func(config *Config) { config.StateDir, config.Join = folders[1], []string{c.forward(voter.fleet.Addr())} })
+		c.eventually("the edge has caught up", func() bool { return edge.verifier().Doubt() == nil })
+		if err := edge.verifier().CheckHolder(signal.Holder{Name: "eve"}); err == nil || edge.fleet.Voters()[0].Name != "" {
+			t.Errorf("it says %v, with the voters %v", err, edge.fleet.Voters())
+		}
+		c.expect(c.do(http.MethodPost, edge.adminURL()+"/revocations", `{"holders": ["bob"]}`), http.StatusServiceUnavailable, signal.Unavailable)
+	})
+}
+
+// forward returns an address whose connections lead to another, as through a NAT.
+func (c *cluster) forward(to string) string {
+	listener := testkit.Must(c.host.Listen(netip.MustParseAddrPort(anyPort)))
+	c.Cleanup(func() { listener.Close() })
+	pass := func(to, from net.Conn) {
+		defer to.Close()
+		_, _ = io.Copy(to, from) // until either end closes
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := c.host.Dial(c.Context(), to); err == nil {
+				go pass(near, far)
+				go pass(far, near)
+			}
+		}
+	}()
+	return listener.Addr().String()
 }
 
 func TestAFleetWithoutStateDirectoriesConfirmsNoRevocation(t *testing.T) {

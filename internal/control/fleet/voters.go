@@ -123,6 +123,26 @@ func (f *Fleet) Voters() Voters {
 	return e.voters
 }
 
+// VotersOrStandIns is Voters with a live member in place of each whose address answers but names no single member, as behind NAT.
+// Members that say that they vote come first. A node may learn from these, but they can confirm nothing.
+func (f *Fleet) VotersOrStandIns() Voters {
+	voters := f.Voters()
+	for i, voter := range voters {
+		if voter.Name != "" || !f.reaches(voter) {
+			continue
+		}
+		free := slices.DeleteFunc(slices.Clone(f.View().Alive), func(m Member) bool {
+			return slices.ContainsFunc(voters, func(v Voter) bool { return v.Name == m.Name })
+		})
+		if len(free) > 0 {
+			name := free[max(slices.IndexFunc(free, func(m Member) bool { return m.Votes != "" }), 0)].Name
+			voters = slices.Clone(voters)
+			voters[i] = Voter{Address: voter.Address, Name: name, Alive: true, Self: name == f.config.Self.Name}
+		}
+	}
+	return voters
+}
+
 // ReachesMajority reports whether gossip has a majority of the voters alive, this node included if it is one.
 // A voter that has just failed counts until gossip gives it up, which takes some seconds.
 func (f *Fleet) ReachesMajority() bool {

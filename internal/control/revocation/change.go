@@ -28,7 +28,7 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, note strin
 	if len(who) == 0 || len(who) > MaxBatch || len(note) > MaxNoteBytes {
 		return Confirmed{}, signal.Refuse(signal.BadRequest, "give 1 to %d holders, and a note of at most %d bytes", MaxBatch, MaxNoteBytes)
 	}
-	voters := voterQuorum(s.config.Voters())
+	voters := voterQuorum(s.config.NamedVoters())
 	pages, current := s.read(ctx)
 	durable := func(node string) bool { return pages[node].Durable }
 	if !s.InUse() && s.caughtUp() || voters.all(pages, func(page) bool { return true }) && !voters.confirms(durable) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
@@ -107,7 +108,13 @@ func (s *Service) AwaitStart() (held bool) {
 
 // LeaseWarning tells an operator of a node that refuses tokens, or will. It is empty if all is well.
 func (s *Service) LeaseWarning() string {
-	const remedy = ": start the voters that are missing, with an empty state directory if theirs is lost"
+	var missing []string
+	for _, voter := range s.config.Voters() {
+		if !voter.Alive {
+			missing = append(missing, " at "+voter.Address)
+		}
+	}
+	remedy := ": start the voters that are missing" + strings.Join(missing, ",") + ", with an empty state directory if theirs is lost, or take them out of --voters"
 	if !s.caughtUp() {
 		return "it accepts no token, because it has not learnt who is revoked" + remedy
 	}

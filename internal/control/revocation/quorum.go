@@ -74,7 +74,7 @@ func (s *Service) keepers() []string {
 
 // confirmedBy reports whether the nodes that meet a condition are enough to confirm a change.
 func (s *Service) confirmedBy(meets func(node string) bool) bool {
-	return !slices.ContainsFunc(s.quorums(stage.binds), func(q quorum) bool { return !q.confirms(meets) })
+	return voterQuorum(s.config.NamedVoters()).confirms(meets) && !slices.ContainsFunc(s.quorums(stage.binds), func(q quorum) bool { return !q.confirms(meets) })
 }
 
 // coveredBy reports whether some nodes' last pages must include every confirmed change. Those of all the voters

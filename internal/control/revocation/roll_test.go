@@ -34,7 +34,7 @@ func TestTheRollKeepsALostNodeForAWeekAndNoDrainedOne(t *testing.T) {
 
 func TestANodeThatIsCutOffRefusesNewHoldersLongBeforeTheRollForgetsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, s := testkit.Must(OpenRoll("", "")), &Service{lease: lease, config: Config{Changed: func() {}}}
+		r, s := testkit.Must(OpenRoll("", "")), &Service{lease: lease, config: Config{Changed: func() {}, Voters: func() fleet.Voters { return nil }}}
 		r.enrol(query{Caller: "cut-off", Run: 1})
 		s.renew(time.Now())
 		for hour := 1; hour <= 8*24; hour++ {
