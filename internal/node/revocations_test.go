@@ -91,7 +91,9 @@ func TestANodeWhoseSeedGoesByAnotherAddressLearnsWhoIsRevoked(t *testing.T) {
 		voter := c.add("voter", "origin", func(c *Config) { c.StateDir = folders[0] })
 		c.eventually("the voter has caught up", func() bool { return voter.verifier().Doubt() == nil })
 		testkit.Must(status.Client{URL: voter.adminURL()}.Revoke(c.Context(), status.RevocationRequest{Holders: []string{"eve"}}))
-		edge := c.add("edge", "edge", func(config *Config) { config.StateDir, config.Join = folders[1], []string{c.forward(voter.fleet.Addr())} })
+		edge := c.add("edge", "edge", func(config *Config) {
+			config.StateDir, config.Join = folders[1], []string{c.forward(voter.fleet.Addr())}
+		})
 		c.eventually("the edge has caught up", func() bool { return edge.verifier().Doubt() == nil })
 		if err := edge.verifier().CheckHolder(signal.Holder{Name: "eve"}); err == nil || edge.fleet.Voters()[0].Name != "" {
 			t.Errorf("it says %v, with the voters %v", err, edge.fleet.Voters())
