@@ -23,7 +23,7 @@ func (s *Stream) AddAAC(encoder string, sample cmaf.Sample) {
 			silentFrom = t.cutter.held.End()
 		}
 	}
-	if sample.Position-silentFrom <= maxSilence {
+	if sample.Position-silentFrom <= maxSilence && t.quiet == nil {
 		for _, silence := range cmaf.AACInit.Silence(silentFrom, sample.Position) {
 			t.add(s.publication, encoder, silence, false)
 		}

@@ -70,16 +70,16 @@ func (c *cutter) cutBefore(sample cmaf.Sample, lastOfSlot bool) {
 	slot, key := slotOf(sample.Position), sample.Key() && (c.mayCut == nil || c.segment == nil || c.mayCut(sample.Position))
 	if afterEmptySlot := slot > c.slot+1; slot > c.slot && (key || lastOfSlot || afterEmptySlot) {
 		c.closeSegment(sample.Position, false)
-		c.openSegment(sample, true)
+		c.openSegment(sample, slot, true)
 	} else if c.segment == nil { // other packagers may have begun this slot's segment earlier, so its rest is only recorded
-		c.openSegment(sample, false)
+		c.openSegment(sample, slot, false)
 	} else if c.rendition.IsVideo() && c.paused && sample.Key() && c.segment.Resumes == 0 {
 		c.segment.Resumes = sample.Position
 	}
 }
 
-func (c *cutter) openSegment(first cmaf.Sample, listed bool) {
-	c.slot, c.samples, c.listed = slotOf(first.Position), 0, listed
+func (c *cutter) openSegment(first cmaf.Sample, slot int64, listed bool) {
+	c.slot, c.samples, c.listed = slot, 0, listed
 	number := c.slot + c.publication.Ordinal
 	c.segment = &Segment{
 		Rendition: c.rendition, Publication: c.publication.Name, Name: fmt.Sprintf("%s-%d.m4s", c.prefix, number),

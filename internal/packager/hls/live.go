@@ -153,8 +153,8 @@ func (s *Stream) Playlist(now mono.Time, r Rendition, lineage string, behind int
 	if p.Ended || behind > 0 {
 		return p
 	}
-	if t.cutter != nil && t.cutter.listed {
-		p.hint = t.cutter.nextPartName()
+	if c := t.listing(); c != nil && c.listed {
+		p.hint = c.nextPartName()
 	}
 	for _, other := range s.running() {
 		if other != t && other.window.playable() {

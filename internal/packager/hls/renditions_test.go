@@ -62,9 +62,6 @@ func TestPlayersAreNotLeftWaitingForALayerThatHasStopped(t *testing.T) {
 }
 
 func TestLiveAudioThatHasStoppedIsContinued(t *testing.T) {
-	if testkit.ExpectFailure(t, "the audio's playlist stands still") {
-		return
-	}
 	if newest := afterLesserSender(12).Revision(); newest[0].Number-newest[Opus].Number > 3 {
 		t.Error("the audio's playlist stands still")
 	}

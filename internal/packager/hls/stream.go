@@ -17,7 +17,7 @@ const (
 	forgetAfter = time.Minute
 	// keyframeDue is the age at which a layer needs a new keyframe. An encoder that makes one every 2 s is never asked.
 	keyframeDue = slotLength + media.Second/20
-	// maxSilence is the longest hole in the audio that is filled. A longer one covers a whole slot, and is listed as a gap.
+	// maxSilence is the longest hole in the audio that is filled. A longer one covers a whole slot. See quiet.go.
 	maxSilence = 2 * slotLength
 	// maxAACJitter is how far an AAC frame may lie from the end of the one before. More means that the encoder has started again.
 	maxAACJitter = media.Second / 100
@@ -76,6 +76,9 @@ func (s *Stream) Add(frame *media.Frame) {
 			s.steadyFrom = frame.Position
 		}
 		s.slot, s.slotBytes = slot, 0
+	}
+	if s.unsupported == nil {
+		s.keepQuiet(frame.Position)
 	}
 	switch s.slotBytes += frame.Size(); {
 	case s.slotBytes > maxSlotBytes || errors.Is(s.unsupported, errTooLarge):
@@ -194,7 +197,7 @@ func (s *Stream) File(name string) (data []byte, coming bool) {
 		if data := t.window.file(name); data != nil {
 			return data, false
 		}
-		coming = coming || t.cutter != nil && t.cutter.nextPartName() == name
+		coming = coming || t.listing() != nil && t.listing().nextPartName() == name
 	}
 	return nil, coming
 }

@@ -25,7 +25,9 @@ type track struct {
 
 	window  window
 	cutter  *cutter        // nil between two runs
+	quiet   *cutter        // of the silence between two runs of audio; otherwise nil
 	newest  media.Position // of its latest sample
+	quietTo media.Position // of the last sample of its latest silence
 	runFrom media.Position // of its latest run's first sample
 	keyAt   media.Position // of its latest keyframe
 	// interval is the time between its last two samples. It has not stood still since steadyFrom.
@@ -47,6 +49,9 @@ func (t *track) add(publication media.Publication, source string, sample cmaf.Sa
 	switch {
 	case t.cutter != nil:
 		t.cutter.add(sample)
+	case t.quiet != nil:
+		t.run(publication, source, sample, t.endQuiet(publication, sample.Position))
+		t.publication = publication.Name
 	case sample.Key():
 		// Skipped frames have been counted, and so has what AAC lacks. A stream that was fetched again may overlap what it had.
 		if t.publication == publication.Name && t.skippedTo == 0 && t.rendition != AAC && sample.Position > t.newest {
@@ -77,8 +82,13 @@ func (t *track) begin(publication media.Publication, source string, first cmaf.S
 	if len(t.window) > 0 && t.window.last().Publication == publication.Name {
 		t.window, afterLoss = nil, true
 	}
-	previous := t.newest
 	t.runFrom = first.Position
+	t.run(publication, source, first, afterLoss)
+}
+
+// run begins to cut at a sample.
+func (t *track) run(publication media.Publication, source string, first cmaf.Sample, afterLoss bool) {
+	previous := max(t.newest, t.quietTo)
 	t.cutter = &cutter{
 		rendition: t.rendition, publication: publication, prefix: t.rendition.String() + "-" + source,
 		opened: func(segment *Segment) { t.open(segment, previous) }, closed: t.closed, mayCut: t.mayCut,
@@ -102,5 +112,9 @@ func (t *track) finish() {
 	if t.cutter != nil {
 		t.cutter.finish()
 		t.cutter = nil
+	}
+	if t.quiet != nil {
+		t.quiet.finish()
+		t.quietTo, t.quiet = t.quiet.held.Position, nil
 	}
 }
