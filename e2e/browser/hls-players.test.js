@@ -61,7 +61,7 @@ test('a browser with neither WebRTC nor Media Source plays HLS by itself, and ca
   await until('a bare video element to play', () => page.evaluate('bare.getVideoPlaybackQuality().totalVideoFrames > 90'), 40_000);
 });
 
-test('a bare video element plays if it is started once it has loaded', { todo: 'see journal/bugs/native-player-loads-before-it-plays.md' }, async (t) => {
+test('a bare video element plays if it is started once it has loaded', async (t) => {
   const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1'] });
   await cluster.send([{ stream: 'game', audio: '64kbit' }]);
   const page = await openPage(t, `${cluster.door}/assets/player/index.js`); // any page without a player

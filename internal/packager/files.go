@@ -46,7 +46,7 @@ func (p *Packager) ServeFile(w http.ResponseWriter, r *http.Request, id media.St
 	if !slices.ContainsFunc(p.keys.all(), signedWith) {
 		return signal.Refuse(signal.Forbidden, "the address is not one that a playlist has given")
 	}
-	data, err := p.findFile(r.Context(), id, name)
+	data, err := hls.MuxedFile(name, func(name string) ([]byte, error) { return p.findFile(r.Context(), id, name) })
 	if err != nil {
 		return err
 	}

@@ -64,28 +64,36 @@ func (fedTree) Fetch([]media.StreamID, func(media.StreamID) bool) {}
 // joinLive returns the playlist that a player gets at some age of a stream whose keyframes are 10 s apart, and whose timeline is a minute ahead.
 func joinLive(t *testing.T, began time.Time, age time.Duration, query string, header http.Header) (playlist hlstest.Playlist) {
 	t.Helper()
+	watchLive(t, began, age, header, func(get func(string) *httptest.ResponseRecorder) {
+		playlist = hlstest.Parse(get(regexp.MustCompile(`video0.*`).FindString(get("index.m3u8" + query).Body.String())).Body.String())
+	})
+	return playlist
+}
+
+// watchLive runs a player from some age of that stream on.
+func watchLive(t *testing.T, began time.Time, age time.Duration, header http.Header, player func(get func(address string) *httptest.ResponseRecorder)) {
+	t.Helper()
 	p := &Packager{tree: fedTree{}, streams: map[media.StreamID]*stream{}, keys: keys{ring: testkit.Must(secret.Parse(secret.Generate()))}}
 	id, start := media.StreamID{Broadcast: "cup", Stream: "game"}, media.Position(began.Unix()+60)*media.Second
 	sender := hlstest.Sender{Publication: media.Publication{Name: 1}, FrameRate: 25, Group: 10 * time.Second, Height: 90}
-	get := func(address string) string {
+	get := func(address string) *httptest.ResponseRecorder {
 		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/"+address, nil)
 		r.Header = header
 		testkit.Must(0, p.ServePlaylist(w, r, frontdoor.PlaylistRequest{Stream: id, Name: r.URL.Path[1:], Query: r.URL.Query()}))
-		return w.Body.String()
+		return w
 	}
 	synctest.Test(t, func(*testing.T) {
 		go func() {
 			time.Sleep(age)
-			playlist = hlstest.Parse(get(regexp.MustCompile(`video0.*`).FindString(get("index.m3u8" + query))))
+			player(get)
 		}()
 		sentFrom := time.Now()
-		for _, frame := range sender.Frames(start, start+20*media.Second) {
+		for _, frame := range sender.Frames(start, start+media.Ticks(age+2*maxWait)) {
 			elapsed := (frame.Position - start).Duration()
 			time.Sleep(time.Until(sentFrom.Add(elapsed)))
 			p.add(id, frame, began.Add(elapsed))
 		}
 	})
-	return playlist
 }
 
 func TestALiveIndexCorrectsTheDatesOfATimelineThatIsAhead(t *testing.T) {
@@ -98,16 +106,17 @@ func TestALiveIndexCorrectsTheDatesOfATimelineThatIsAhead(t *testing.T) {
 }
 
 func TestOnlyChromiumsOwnPlayerStaysBehindForAKeyframe(t *testing.T) {
-	count := func(header http.Header) int {
-		return len(joinLive(t, time.Unix(1_800_000_000, 0), 17*time.Second, "", header).Segments)
+	began := time.Unix(1_800_000_000, 0)
+	count := func(header http.Header) int { return len(joinLive(t, began, 17*time.Second, "", header).Segments) }
+	for _, header := range []http.Header{{"Sec-Fetch-Dest": {"video"}}, {"Sec-Fetch-Dest": {"empty"}}, {"Sec-Fetch-Dest": {"empty"}, "Sec-Ch-Ua-Mobile": {"?0"}}} {
+		if got, newest := count(header), count(nil); got != newest {
+			t.Errorf("with %v, a player gets %d segments of %d", header, got, newest)
+		}
 	}
-	newest := count(nil)
-	for element, behind := range map[string]bool{"video": true, "empty": false} {
-		header := http.Header{"Sec-Fetch-Dest": {element}}
-		other := count(header)
-		header.Set("Sec-CH-UA-Mobile", "?0")
-		if chromium := count(header); other != newest || chromium < newest != behind {
-			t.Errorf("for %q, Chromium gets %d segments and another browser %d, of %d", element, chromium, other, newest)
+	for age := time.Second; age < 25*time.Second; age += 1300 * time.Millisecond {
+		segments := joinLive(t, began, age, "", http.Header{"Sec-Fetch-Dest": {"video"}, "Sec-Ch-Ua-Mobile": {"?0"}}).Segments
+		if first := segments[len(segments)-3]; first.Time.Sub(began)%(10*time.Second) != 0 || !strings.Contains(first.URI, "+opus-") {
+			t.Errorf("after %v, Chromium would begin with %+v", age, first)
 		}
 	}
 }
@@ -153,6 +162,23 @@ func TestAudioOfWhichFFmpegMakesNoAACCountsAsLost(t *testing.T) {
 		}
 		if stats := p.recorder.Stats(); stats.LostFrames < 50 || !strings.Contains(stats.Loss, "no AAC") {
 			t.Errorf("the recorder says %+v", stats)
+		}
+	})
+}
+
+func TestAReloadOfTheMuxedPlaylistThatABrowserHasWaitsForANewerOne(t *testing.T) {
+	header := http.Header{"Sec-Fetch-Dest": {"video"}, "Sec-Ch-Ua-Mobile": {"?0"}}
+	watchLive(t, time.Unix(1_800_000_000, 0), 9*time.Second, header, func(get func(string) *httptest.ResponseRecorder) {
+		address := regexp.MustCompile(`video0.*`).FindString(get("index.m3u8").Body.String())
+		began, first := time.Now(), get(address)
+		if get(address); time.Since(began) > 0 {
+			t.Error("a first request has waited")
+		}
+		header.Set("If-None-Match", first.Header().Get("ETag"))
+		header.Set("Range", "bytes=0-99")
+		had, got := hlstest.Parse(first.Body.String()).Segments, hlstest.Parse(get(address).Body.String()).Segments
+		if len(got) != len(had)+1 {
+			t.Errorf("a reload has brought %d segments after %d", len(got), len(had))
 		}
 	})
 }

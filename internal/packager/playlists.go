@@ -33,11 +33,15 @@ const (
 	// early is the parameter that holds a live playlist back while it is too short for Chromium's own player, which would give up for good.
 	// It gives the second of the timeline until which that applies.
 	early = "early"
+	// with is the parameter that asks for a layer's muxed playlist, and names its audio: opus, aac or none.
+	with = "with"
 	// ahead is the parameter that takes that many seconds off a live playlist's dates. The index fixes it, since packagers' clocks differ and their playlists must not.
 	ahead = "ahead"
 
 	// A cache may keep the answer to a blocking reload, since its address names a moment. Any other playlist is soon out of date.
 	cacheBlocking, cacheCurrent = "public, max-age=6", "public, max-age=1"
+	// A browser asks again for a muxed playlist each time, and says which it has. A shared cache need not, or it would not spare the packager.
+	cacheMuxed = "public, max-age=0, s-maxage=1"
 )
 
 var errNothingNew = signal.Refuse(signal.Unavailable, "the packager has had too little of the stream in the last %v", maxWait)
@@ -63,6 +67,9 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 		text, err = p.recordedIndex(ctx, withDefaultAudio(w, r, request))
 	case known && recorded:
 		text, err = p.recordedPlaylist(request, rendition)
+	case known && request.Query.Has(with):
+		text, err = p.muxedPlaylist(ctx, w, r, request, rendition)
+		caching = cacheMuxed
 	case known:
 		if text, err = p.livePlaylist(ctx, request, rendition); request.Query.Has("_HLS_msn") {
 			caching = cacheBlocking
@@ -131,33 +138,26 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	if err != nil {
 		return nil, signal.Refuse(signal.UnsupportedCodec, "%v", err)
 	}
-	if request.Query.Get("audio") == hls.AAC.String() {
+	shifts, write := url.Values{}, hls.Index
+	if forChromium { // which cannot choose an audio track, and so gets no commentaries
+		shifts, write = muxedShifts(soon, s, hls.PreferAudio(offers, request.Query.Get("audio"))), hls.MuxedIndex
+	} else if request.Query.Get("audio") == hls.AAC.String() {
 		s.await(soon, (*hls.Stream).MomentForAAC)
 	}
-	shifts := url.Values{}
 	s.read(func(state *hls.Stream) {
-		segments := state.BehindForKeyframe()
-		if forChromium && segments > 0 {
-			shifts.Set(behind, strconv.Itoa(segments))
-		}
-		if forChromium && !state.HasEnoughForChromium(segments) {
-			shifts.Set(early, strconv.FormatInt(hls.Time(state.Newest()).Add(maxWait).Unix(), 10))
-		}
 		if seconds := state.SecondsAhead(); seconds != 0 && request.Query.Get(continuous) != "1" {
 			shifts.Set(ahead, strconv.Itoa(seconds))
 		}
 	})
-	if offers[0].Rendition.IsVideo() {
+	if offers[0].Rendition.IsVideo() && !forChromium {
 		offers = append(offers, p.commentaries(request, newest)...)
 	}
 	// HLS wants a discontinuity at the same moment in every rendition, and a commentary's sender changes at moments of its own.
 	if offers[len(offers)-1].Commentary != "" {
 		request.Query.Set(continuous, "1")
-		if !forChromium {
-			shifts.Set(hold, "1")
-		}
+		shifts.Set(hold, "1")
 	}
-	index := hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
+	index := write(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
 		address := url.URL{Path: offer.Rendition.Playlist()}
 		query := keep(request.Query, "token", continuous)
 		query.Set(lineage, offer.Lineage)
@@ -228,19 +228,29 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	if id == "" {
 		return nil, signal.Refuse(signal.BadRequest, "lineage= is missing; take this playlist's address from index.m3u8")
 	}
+	muxed := request.Query.Has(with)
+	audio, known := audioNames[cmp.Or(request.Query.Get(with), noAudio)]
+	if !known || audio != hls.NoAudio && !rendition.IsVideo() {
+		return nil, signal.Refuse(signal.BadRequest, "with= must be none, or for a playlist of video opus or aac")
+	}
 	if until, err := strconv.ParseInt(request.Query.Get(early), 10, 64); err == nil {
 		s.await(ctx, func(state *hls.Stream) bool {
-			return state.HasEnoughForChromium(segmentsBehind) || hls.Time(state.Newest()).Unix() >= until
+			return state.HasEnoughForChromium(rendition, audio, segmentsBehind) || hls.Time(state.Newest()).Unix() >= until
 		})
 	}
 	var playlist hls.Playlist
 	var progress hls.Progress
 	if !s.await(ctx, func(state *hls.Stream) bool {
 		now := mono.Now()
-		if progress = state.Progress(now, rendition, id, target.Behind(segmentsBehind)); progress == hls.Reached {
-			playlist = state.Playlist(now, rendition, id, segmentsBehind)
+		if progress = state.Progress(now, rendition, id, target.Behind(segmentsBehind)); progress != hls.Reached {
+			return progress != hls.Waiting
 		}
-		return progress != hls.Waiting
+		if !muxed {
+			playlist = state.Playlist(now, rendition, id, segmentsBehind)
+		} else if view := state.Muxed(rendition, id, audio); view.Playable() {
+			playlist = view.Playlist(now, segmentsBehind)
+		}
+		return playlist.Entries != nil
 	}) {
 		return nil, errNothingNew
 	}

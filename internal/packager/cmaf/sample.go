@@ -84,15 +84,19 @@ func AAC(position media.Position, frames []byte) (samples []Sample, err error) {
 
 // Fragment returns one moof and mdat. Each sample lasts until the next, and the last one until end.
 func (i *Init) Fragment(samples []Sample, end media.Position) []byte {
-	track := &fmp4.PartTrack{ID: 1, BaseTime: i.time(samples[0].Position), Samples: make([]*fmp4.Sample, len(samples))}
+	// Sequence numbers only have to rise. A count would depend on when the packager started.
+	part := fmp4.Part{SequenceNumber: uint32(samples[0].Position / (media.Second / 100)), Tracks: []*fmp4.PartTrack{i.partTrack(1, samples, end)}}
+	data, _ := marshal(part.Marshal) // only the writer could fail, and it is memory
+	return data
+}
+
+func (i *Init) partTrack(id int, samples []Sample, end media.Position) *fmp4.PartTrack {
+	track := &fmp4.PartTrack{ID: id, BaseTime: i.time(samples[0].Position), Samples: make([]*fmp4.Sample, len(samples))}
 	for n, sample := range slices.Backward(samples) {
 		track.Samples[n] = &fmp4.Sample{Duration: uint32(i.time(end) - i.time(sample.Position)), IsNonSyncSample: !sample.Key(), Payload: sample.Data}
 		end = sample.Position
 	}
-	// Sequence numbers only have to rise. A count would depend on when the packager started.
-	part := fmp4.Part{SequenceNumber: uint32(samples[0].Position / (media.Second / 100)), Tracks: []*fmp4.PartTrack{track}}
-	data, _ := marshal(part.Marshal) // only the writer could fail, and it is memory
-	return data
+	return track
 }
 
 // HoldLastPicture returns a video segment or part whose last picture lasts just past a position, so that no rounding leaves a hole before it.

@@ -5,7 +5,7 @@ import (
 	"spillway.example/spillway/internal/packager/cmaf"
 )
 
-// A browser's own player, which gets AAC, starts its first segments of audio and video together, whatever their timestamps say.
+// A browser's own player, which gets AAC, may start its first segments of audio and video together, whatever their timestamps say.
 // So AAC begins and is cut where the video is. Opus cannot be: all packagers must cut it alike, in whatever order they get audio and video.
 
 // AddAAC takes what an encoder has made of the current publication's audio. Two encoders give different bytes, so each needs a name of its own.

@@ -1,5 +1,7 @@
 package hls
 
+import "slices"
+
 // Chromium's own player begins a fixed number of segments before a live playlist's end, and fails if there is no keyframe.
 // So its index names playlists that stay as many segments behind the newest as it takes to put one there. That number
 // holds for as long as the player runs, so its playlists never go back, and a cache needs only a few copies of them.
@@ -11,15 +13,12 @@ const (
 	MaxBehind = keptSegments - listedSegments - 1
 )
 
-// BehindForKeyframe returns how many segments a playlist must now stay behind for Chromium's own player to begin at a keyframe.
+// BehindForKeyframe returns how many segments a muxed playlist must now stay behind for Chromium's own player to begin at a keyframe.
 // It is zero if no number would do.
-func (s *Stream) BehindForKeyframe() int {
-	if s.AudioOnly() {
-		return 0
-	}
-	layer := s.running()[0].rendition
+func (s *Stream) BehindForKeyframe(r, audio Rendition) int {
+	w := s.muxed(s.sinceBreak(r), audio).video
 	for behind := range MaxBehind + 1 {
-		listed := s.sinceBreak(layer).behind(behind).listed()
+		listed := w.behind(behind).listed()
 		if len(listed) > 0 && listed[max(len(listed)-1-nativeStart, 0)].Independent {
 			return behind
 		}
@@ -27,15 +26,14 @@ func (s *Stream) BehindForKeyframe() int {
 	return 0
 }
 
-// HasEnoughForChromium reports whether playlists that stay some segments behind have as many in a row as that player needs to begin, or will get no more.
-// Those of video and AAC must also end with the same segment, or its sound is out of step.
-func (s *Stream) HasEnoughForChromium(behind int) bool {
-	for _, t := range s.running() {
-		if s.Live() && len(s.sinceBreak(t.rendition).behind(behind).listed()) <= nativeStart {
-			return false
-		}
-	}
-	return s.MomentForAAC() || s.Revision()[s.running()[0].rendition].Number == s.Revision()[AAC].Number
+// HasLongGroups reports whether a layer has lately had a segment without a keyframe.
+func (s *Stream) HasLongGroups(layer Rendition) bool {
+	return slices.ContainsFunc(s.sinceBreak(layer), func(segment *Segment) bool { return !segment.Independent })
+}
+
+// HasEnoughForChromium reports whether a muxed playlist that stays some segments behind has as many in a row as that player needs to begin, or will get no more.
+func (s *Stream) HasEnoughForChromium(r, audio Rendition, behind int) bool {
+	return !s.Live() || len(s.muxed(s.sinceBreak(r), audio).video.behind(behind).listed()) > nativeStart
 }
 
 // sinceBreak returns a rendition's segments since the sender began or paused. Without sound, a pause is taken for a picture that stands still.

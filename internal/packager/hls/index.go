@@ -41,6 +41,8 @@ type Offer struct {
 	Lineage   string // of a live rendition
 	// Commentary and Language are set for the audio of another stream.
 	Commentary, Language string
+
+	muxed *Offer // the audio that a layer's own segments have
 }
 
 // PreferAudio leaves out the other audio codec, if there is the wanted one.
@@ -60,7 +62,7 @@ func Index(offers []Offer, address func(Offer) string) []byte {
 	slices.SortStableFunc(layers, func(a, b Offer) int { return cmp.Compare(a.Bitrate.Mean(), b.Bitrate.Mean()) })
 	if len(layers) == len(offers) {
 		for _, offer := range layers {
-			text = appendVariant(text, address(offer), offer, nil)
+			text = appendVariant(text, address(offer), offer, offer.muxed)
 		}
 		return text
 	}
@@ -108,6 +110,8 @@ func appendVariant(text []byte, address string, main Offer, audio *Offer) []byte
 	peak, mean, codecs, group := main.Bitrate.Peak(), main.Bitrate.Mean(), main.Init.Codec, ""
 	if audio != nil {
 		peak, mean, codecs = peak+audio.Bitrate.Peak(), mean+audio.Bitrate.Mean(), codecs+","+audio.Init.Codec
+	}
+	if audio != main.muxed {
 		group = fmt.Sprintf(",AUDIO=%q", audio.Rendition)
 	}
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q", peak, mean, codecs)

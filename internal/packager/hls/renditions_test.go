@@ -2,6 +2,7 @@ package hls
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,17 +79,6 @@ func TestAShortBreakBetweenSendersIsNoGap(t *testing.T) {
 	}
 }
 
-func TestOpusIsCutWhereTheVideoIs(t *testing.T) {
-	if testkit.ExpectFailure(t, "they begin 1s apart") {
-		return
-	}
-	p := newPackager("")
-	p.addAll(sent(1, 2*time.Second, 1, 7.5))
-	if apart := p.tracks[0].window.last().Start - p.tracks[Opus].window.last().Start; apart != 0 {
-		t.Errorf("they begin %v apart", apart.Duration())
-	}
-}
-
 func TestASlowStreamHasAMomentForAACInEverySegment(t *testing.T) {
 	for _, every := range []int{1, 5, 10, 25, 50, 100, 250} { // of 25 pictures a second
 		for _, phase := range []float64{0.03, 0.7, 1.5} {
@@ -137,15 +127,11 @@ func TestABrowsersOwnPlayerBeginsAtAKeyframeWithoutWaitingForOne(t *testing.T) {
 				continue
 			}
 			goodAt = frame.Position
-			start := func(r Rendition) Entry {
-				entries := p.Playlist(mono.Start, r, p.Lineage(r), p.BehindForKeyframe()).Entries
-				return entries[max(len(entries)-4, 0)] // the last is not whole
+			entries := p.wholeSegments(p.BehindForKeyframe(0, p.chromiumsAudio()))
+			if first := entries[max(len(entries)-nativeStart, 0)]; hlstest.Samples(t, p.fetch(strings.Split(first.Name, joint)[0]))[0].IsNonSyncSample {
+				t.Fatalf("with groups of %d s, a player would begin at %s", seconds, first.Name)
 			}
-			video, audio := start(0), start(AAC)
-			if hlstest.Samples(t, p.fetch(video.Name))[0].IsNonSyncSample || (audio.Start-video.Start).Duration().Abs() > 45*time.Millisecond {
-				t.Fatalf("with groups of %d s, a player would begin at %s and %s", seconds, video.Name, audio.Name)
-			}
-			if behind := p.BehindForKeyframe(); 2*behind >= int(seconds) {
+			if behind := p.BehindForKeyframe(0, p.chromiumsAudio()); 2*behind >= int(seconds) {
 				t.Fatalf("with groups of %d s, a player stays %d segments behind", seconds, behind)
 			}
 			for behind, before := range newest {
@@ -195,12 +181,15 @@ func TestAPauseOfTheSenderTakesNothingOffThePlaylistOfAAC(t *testing.T) {
 
 func TestABrowsersOwnPlayerBeginsAfterTheLatestBreak(t *testing.T) {
 	for _, back := range []float64{10.6, 11.5, 15.5} {
-		p := newPackager("")
-		p.addAll(sent(1, 2*time.Second, 0, 10.5))
+		p, nextAAC := newPackager(""), media.Position(0)
+		for _, frame := range sent(1, 2*time.Second, 0, 10.5) {
+			p.addWithAAC(frame, &nextAAC)
+		}
+		nextAAC = 0
 		for _, frame := range sent(2, 2*time.Second, back, back+10) {
-			p.Add(frame)
-			age, behind := (frame.Position-noon).Duration().Seconds()-back, p.BehindForKeyframe()
-			if enough := p.HasEnoughForChromium(behind); behind != 0 || enough && age < 4 || !enough && age > 6.1 {
+			p.addWithAAC(frame, &nextAAC)
+			age, behind := (frame.Position-noon).Duration().Seconds()-back, p.BehindForKeyframe(0, p.chromiumsAudio())
+			if enough := p.HasEnoughForChromium(0, p.chromiumsAudio(), behind); behind != 0 || enough && age < 4 || !enough && age > 6.1 {
 				t.Fatalf("%.2f s after a break until %v s, it stays %d segments behind, and has enough: %v", age, back, behind, enough)
 			}
 		}
@@ -216,10 +205,9 @@ func TestABrowsersOwnPlayerBeginsInStepThoughTheSoundBeganFirst(t *testing.T) {
 		for ; aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
 			p.AddAAC("encoder", aac[0])
 		}
-		if newest := p.Revision(); p.HasEnoughForChromium(0) {
-			if ever = true; newest[0].Number != newest[AAC].Number {
-				t.Fatalf("a player would start at %v", newest)
-			}
+		if !ever && p.HasEnoughForChromium(0, AAC, 0) {
+			ever = true
+			p.checkMuxed(t, p.firstOfChromium(0))
 		}
 	}
 	if !ever {
@@ -231,7 +219,7 @@ func TestABrowsersOwnPlayerWaitsFromTheFirstFrameAfterAPause(t *testing.T) {
 	p := newPackager("")
 	for _, frame := range sent(1, 2*time.Second, 0, 20) {
 		if at := (frame.Position - noon).Duration().Seconds(); at < 9 || at >= 16 {
-			if p.Add(frame); at >= 16 && p.HasEnoughForChromium(0) {
+			if p.Add(frame); at >= 16 && p.HasEnoughForChromium(0, p.chromiumsAudio(), 0) {
 				t.Fatalf("a player would start after %.2f s", at)
 			}
 		}
@@ -241,9 +229,9 @@ func TestABrowsersOwnPlayerWaitsFromTheFirstFrameAfterAPause(t *testing.T) {
 func TestABrowsersOwnPlayerBeginsAtAKeyframeBetweenTwoSenders(t *testing.T) {
 	p := newPackager("")
 	p.addAll(sent(1, 10*time.Second, 0, 17))
-	behind := p.BehindForKeyframe()
-	if p.End(mono.Start); behind == 0 || p.BehindForKeyframe() != behind {
-		t.Errorf("it stays %d segments behind, after %d", p.BehindForKeyframe(), behind)
+	behind := p.BehindForKeyframe(0, p.chromiumsAudio())
+	if p.End(mono.Start); behind == 0 || p.BehindForKeyframe(0, p.chromiumsAudio()) != behind {
+		t.Errorf("it stays %d segments behind, after %d", p.BehindForKeyframe(0, p.chromiumsAudio()), behind)
 	}
 }
 
@@ -255,7 +243,7 @@ func TestABrowsersOwnPlayerDoesNotWaitForSlidesToMove(t *testing.T) {
 				p.Add(frame)
 			}
 		}
-		if !p.HasEnoughForChromium(p.BehindForKeyframe()) {
+		if !p.HasEnoughForChromium(0, p.chromiumsAudio(), p.BehindForKeyframe(0, p.chromiumsAudio())) {
 			t.Error("it would have to wait")
 		}
 	}
