@@ -135,6 +135,8 @@ A file describes the code as it was at the time, so a later decision may have re
 ## The gateway, the packager and the player
 
 - [The ingest gateway](ingest-gateway.md)
+- [The gateway finds pictures and keeps time by itself](gateway-pictures-and-clock.md)
+- [Chromium's own HLS player gets one muxed playlist](chromiums-own-player.md)
 - [One language at a time](languages.md)
 - [Timed data travels in the frames](timed-data.md)
 - [A message is owed until frames on air have carried it](owed-messages.md)

@@ -2,7 +2,7 @@
 
 Ids: spool-9 of 880e22cd, socket-5
 
-State: open
+State: partly fixed
 
 Found by: a model tester of recent fixes to the packager, and one of clients and connectors
 
@@ -40,4 +40,8 @@ It also leaves the mirror case, in which a frame of AAC lies exactly at the vide
 
 **Also seen.** On the overloaded machine, players stepped back in their first seconds: by up to 0.1 s in 6 of the 30 with a pause, and by 1.1 to 1.7 s in 5 of the 40. The log shows two seeks as a player starts, the second to an earlier time. We did not trace that further.
 
-**Test.** `TestNoPictureLiesExactlyAtTheEndOfABrowsersSound` and `TestNoSoundLiesExactlyAtTheEndOfABrowsersPictures` in `internal/packager/hls` are expected to fail. They read the segments' timestamps, and run no browser. The first one's check passes with the second try.
+**The fix.** That player now gets [one muxed playlist](../chromiums-own-player.md), in which neither case can arise. The shorter AAC parts were therefore not tried again.
+
+**What is left.** Without HTTPS the browser sends neither `Sec-Fetch-Dest` nor `Sec-CH-UA-Mobile`, so it gets the index of any other player. That is the player's limit. Its User-Agent cannot tell it from hls.js in the same browser.
+
+**Test.** `TestMuxedSegmentsHaveAllTheAudioInStepAndUnbroken` in `internal/packager/hls`. `TestSeparatePlaylistsHaveNoSampleExactlyAtAnEnd` there is expected to fail.

@@ -1,7 +1,7 @@
 # Chromium's own player has sound and picture apart
 
 Ids: packager-16 of f187c207
-State: partly fixed
+State: fixed
 Found by: a model tester, on recordings and HLS
 
 ## How it showed
@@ -17,10 +17,13 @@ That player starts both renditions' first segments together. Audio was cut at th
 AAC, which that player gets, is cut where the video is, and begins with silence from a sender's first picture. With that alone, 4 of 27 joins were a whole segment apart, since a segment had ended between the player's two requests. So an index with only AAC waits until both have just begun a segment. None of 24 joins was then apart.
 Opus is cut as before, since all packagers must cut it alike.
 
+Chromium's own player now gets [one muxed playlist](../chromiums-own-player.md), which also holds for Opus and through a cache. With Opus, the audio went from 1.10 s behind the video to 0.08 s.
+Without HTTPS the packager [does not know that player](native-player-goes-back-after-a-pause.md).
+
 ## The cost
 
-Such an index takes up to 2 s longer. A cache can still give the two playlists from different moments. A packager without ffmpeg has no AAC, and so still has the bug.
+Other browsers' index with only AAC takes up to 2 s longer. Without ffmpeg, Chromium's own player is up to 2 s further behind.
 
 ## The test
 
-`TestAACBeginsAndIsCutWhereTheVideoIs` in `internal/packager/hls`. `TestOpusIsCutWhereTheVideoIs` there is expected to fail.
+`TestMuxedSegmentsHaveAllTheAudioInStepAndUnbroken` and `TestAACBeginsAndIsCutWhereTheVideoIs` in `internal/packager/hls`.

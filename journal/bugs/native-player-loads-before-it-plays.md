@@ -2,7 +2,7 @@
 
 Ids: none
 
-State: open
+State: partly fixed
 
 Found by: repeated joins of a bare video element, in a search for tests that fail now and then
 
@@ -13,10 +13,8 @@ Some joins on that machine also stepped back by up to 0.25 s in their first seco
 **Cause.** This is from Chromium's media log and from a published version of its `hls_rendition_impl.cc`. The player takes the time before it plays for a pause.
 If it has fetched all three of its segments by then, it drops them and reloads the playlist. It gives up if that has no newer segment. Otherwise it seeks ahead by the pause, once for the video and once for the audio, and the second seek can be the shorter.
 
-**What was tried.** No fix was built. The reload would have to wait for the next segment, but it has the same address and headers as the first request.
-Holding both would put the sound a segment after the video. Telling them apart needs an address for each viewer, which no cache could share.
+**The fix.** The player has [one muxed playlist](../chromiums-own-player.md), so it seeks once. Its reload carries the playlist's entity tag, and waits for a newer segment.
 
-The bare element in the browser test "a browser with neither WebRTC nor Media Source plays HLS by itself" is open to this race, though it has not been seen to lose it.
-Holding its second audio segment back until it played timed out, so that test is unchanged.
+**What is left.** A shared cache may answer that reload itself for a second. So may the packager, if two elements of one page play the same address, since the browser then sends one of them without the tag. Without HTTPS the packager does not know the player.
 
-**Test.** "A bare video element plays if it is started once it has loaded" in `e2e/browser/hls-players.test.js` is expected to fail. The step back has no test.
+**Test.** "A bare video element plays if it is started once it has loaded" in `e2e/browser/hls-players.test.js`, and `TestAReloadOfTheMuxedPlaylistThatABrowserHasWaitsForANewerOne` in `internal/packager`. What is left has no test.

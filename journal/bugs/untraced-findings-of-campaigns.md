@@ -27,7 +27,7 @@ That tester and two others left these leads, none of which was traced:
 - An edge whose packets of over 1,400 bytes to other nodes were dropped lost half or more of its stock sessions at a drain.
 - One stock viewer went dark after an ICE restart and a drain. The total of `sessions` was twice one short, and `refusals` was too high in a fleet of two releases.
 - With every edge stopped, the player once did not fall back to HLS. A jump of a commentary's timestamps once froze the main video for 3.8 s.
-- SRT losses that hit every keyframe are reported as `unsupported-codec`. One drain took 12 s while a viewer had an ended stream.
+- One drain took 12 s while a viewer had an ended stream.
 
 Testers of the later fixes left two more. Only 14 of 38 sessions were covered 6 to 8 s after a cut of half a second. One newcomer waited 4.3 s during two faults.
 

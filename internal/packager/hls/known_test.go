@@ -1,6 +1,8 @@
 package hls
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hlstest"
 )
 
@@ -100,4 +103,53 @@ func TestOneBreakStopsAPlaylistThatStaysBehindOnlyOnce(t *testing.T) {
 	if waits := stops(4); len(waits) > 1 {
 		t.Errorf("it lists no new pictures for %v", waits)
 	}
+}
+
+// Chromium's own player goes back to where it joined if the newest sample that it has read lies exactly at the end of what it has
+// of the other rendition. It gets separate playlists only without HTTPS.
+func TestSeparatePlaylistsHaveNoSampleExactlyAtAnEnd(t *testing.T) {
+	if !testkit.ExpectFailure(t, "a sample of (video0|aac) lies exactly where a segment of (aac|video0) ends") {
+		checkNoSampleAtAnEnd(t, 0, AAC)
+		checkNoSampleAtAnEnd(t, AAC, 0)
+	}
+}
+
+// checkNoSampleAtAnEnd has that player join at each segment. It counts each rendition's time from its own first sample.
+func checkNoSampleAtAnEnd(t *testing.T, read, ended Rendition) {
+	t.Helper()
+	p, frames := newPackager(""), sent(1, 2*time.Second, 0, 30)
+	aac := cmaf.AACInit.Silence(frames[0].Position, noon+40*media.Second)
+	for _, frame := range frames {
+		for p.Add(frame); aac[0].Position < frame.Position-media.Second/10; aac = aac[1:] {
+			p.AddAAC("encoder", aac[0])
+		}
+	}
+	for join := range len(p.tracks[ended].window) - nativeStart {
+		starts, _ := p.timesFrom(t, read, join)
+		_, ends := p.timesFrom(t, ended, join)
+		for _, end := range ends {
+			if slices.Contains(starts, end) {
+				t.Fatalf("%v after a join, a sample of %v lies exactly where a segment of %v ends", end.Duration(), read, ended)
+			}
+		}
+	}
+}
+
+// timesFrom reads from the bytes of a rendition's whole segments where each sample begins and each segment ends, counted from the given segment.
+func (p *packager) timesFrom(t *testing.T, r Rendition, first int) (starts, ends []media.Position) {
+	t.Helper()
+	var zero media.Position
+	w := p.tracks[r].window
+	for _, segment := range w[first : len(w)-1] {
+		samples, err := segment.Init.Samples(segment.Data, 0, math.MaxInt64)
+		if err != nil {
+			t.Fatal(err)
+		}
+		zero = cmp.Or(zero, samples[0].Position)
+		for _, sample := range samples {
+			starts = append(starts, sample.Position-zero)
+		}
+		ends = append(ends, samples[len(samples)-1].End()-zero)
+	}
+	return starts, ends
 }

@@ -250,9 +250,6 @@ func TestALastTakeWithoutVideoShowsNoEarlierPicture(t *testing.T) {
 }
 
 func TestAGrowingReplayChangesNoEntryIfTheSoundStopsInItsFirstSegment(t *testing.T) {
-	if testkit.ExpectFailure(t, "the listed silence-.* has changed") {
-		return
-	}
 	watchGrow(t, time.Time{}, trackOf(1, 0, 0, 50), trackOf(1, media.Audio, 0, 0.5), trackOf(1, media.Audio, 20, 50))
 }
 
