@@ -2,6 +2,7 @@ package splice
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -34,8 +35,26 @@ type Tail struct {
 	Samples   trail.Aired // of that sender
 
 	position  media.Position
-	doubt     time.Duration     // how far FrameAt may be out
+	doubt     time.Duration // how far FrameAt may be out
+	videoLags [media.MaxLayers]videoLag
 	dismissed map[int]mono.Time // when a standby was last closed for want of a trail, by its priority
+}
+
+// videoLag is how far the stream had got beyond a layer's latest keyframe before that came.
+type videoLag struct{ key, by media.Position }
+
+// leastVideoLag returns by how much all the video on air comes later than the audio of the same moment, at the least.
+func (t *Tail) leastVideoLag() time.Duration {
+	var lags []time.Duration
+	for _, lag := range t.videoLags {
+		if lag.key != 0 {
+			lags = append(lags, lag.by.Duration())
+		}
+	}
+	if len(lags) == 0 {
+		return 0
+	}
+	return slices.Min(lags)
 }
 
 // NoteDismissal says that a standby of the given priority is being closed for want of a trail, at any origin.
@@ -69,6 +88,13 @@ func (t *Tail) Update(now, sentAt mono.Time, said *wire.OnAir, sampleLife time.D
 			delete(t.dismissed, said.Priority)
 		}
 		t.Epoch, t.Source, t.Ended = said.Epoch, SourceOf(sentAt, said.Source), false
+	}
+	for layer, key := range said.Keys[:media.MaxLayers] {
+		if order == 0 && key.Position > t.videoLags[layer].key {
+			t.videoLags[layer] = videoLag{key.Position, max(t.position-key.Position, 0)}
+		} else if order > 0 {
+			t.videoLags[layer] = videoLag{key: key.Position}
+		}
 	}
 	// Of two accounts of one frame, the one with the earlier upper bound is the more exact.
 	frameAt, doubt := sentAt.Add(-said.Age), said.Doubt+now.Sub(sentAt)
@@ -183,8 +209,9 @@ func (c *Candidate) ReviseTrail(now mono.Time) {
 	case c.verdict >= trail.Doubtful:
 		allowed = signal.UnknownTrail
 	case c.Source.Sender != c.tail.Source.Sender:
-		// A Joint has one floor for all tracks, so a keyframe must follow the other sender's audio too. A measured trail includes that.
-		allowed += max(c.videoLag+hop.BeatInterval-UnknownLag, 0)
+		// A Joint has one floor for all tracks, so a keyframe must follow the other sender's audio too, whichever has its video late.
+		// A measured trail includes that.
+		allowed += max(max(c.videoLag, c.tail.leastVideoLag())+hop.BeatInterval-UnknownLag, 0)
 	}
 	// A sender that has been overtaken brings pictures that were skipped, and nothing on air matches those. One that has connected since is another.
 	if ahead := c.tail.Source.Ahead; !measured.Current && ahead.Of == c.Source.Priority && ahead.By <= ref.Limit && !ref.Aired.BeganBefore(c.Source.SenderAt) {

@@ -2,8 +2,10 @@ package timeline
 
 import (
 	"cmp"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -121,8 +123,8 @@ func (t *Timeline) skewOf(now mono.Time, k *rtpClock) (skew, slip media.Position
 			// A report may turn the other's leap into this layer's slip before the other's keyframe comes, and too late for this frame.
 			skew = max(skew, other.sprang)
 		}
-		if t.unrelated(k, other) && now.Sub(other.arrived) < leadSilence+t.Trail {
-			skew = max(skew, guessedSkew+media.Ticks(t.Trail))
+		if trail := t.trailBetween(k, other); t.unrelated(k, other) && now.Sub(other.arrived) < leadSilence+trail {
+			skew = max(skew, guessedSkew+media.Ticks(trail))
 		}
 		slip, behind, newest = own.low, max(behind, k.fallenBehind(other)), max(newest, other.last)
 		if other.arrived < t.video.endedAt { // its clock may have run on where this one's stopped
@@ -146,10 +148,19 @@ func (t *Timeline) unrelated(a, b *rtpClock) bool {
 	return a != b && a.emitted && b.emitted && !t.keyframes.related[a.slot][b.slot] && min(t.basis(a.slot), t.basis(b.slot)) != byTimestamps
 }
 
+// trailBetween returns how much later than the other either of two unrelated layers may be. Unless the sender has stated that,
+// a layer that began later may have begun with the same picture, as one does whose encoder is behind a delay.
+func (t *Timeline) trailBetween(a, b *rtpClock) time.Duration {
+	if t.Trail.Stated {
+		return t.Trail.Length
+	}
+	return min(max(a.began.Sub(b.began).Abs(), signal.DefaultTrail), signal.UnknownTrail)
+}
+
 // Unrelated reports whether nothing ties a layer to one that began before it. Viewers then cannot change layers without skipping the trail.
 func (t *Timeline) Unrelated(layer media.TrackID) bool {
 	for other := range media.TrackID(media.MaxLayers) {
-		if k := &t.tracks[layer]; t.Trail > 0 && !k.audio && t.tracks[other].began <= k.began && t.unrelated(k, &t.tracks[other]) {
+		if k := &t.tracks[layer]; t.Trail.OrDefault() > 0 && !k.audio && t.tracks[other].began <= k.began && t.unrelated(k, &t.tracks[other]) {
 			return true
 		}
 	}

@@ -45,7 +45,6 @@ type placed struct {
 func shoot(random *rand.Rand, layers []layer, held time.Duration) (frames [media.MaxLayers][]placed) {
 	pictures := map[*media.Frame]int{}
 	line := New(func() media.Position { return start }, func(f *media.Frame) { frames[f.Track] = append(frames[f.Track], placed{f, pictures[f]}) })
-	line.Trail = signal.DefaultTrail
 	reportAt := random.IntN(50)
 	var uplink []func(mono.Time)
 	for clock := time.Duration(0); clock < 30*time.Second; clock += frameTime {
@@ -208,7 +207,7 @@ func TestNoChangeOfLayerCanStepBack(t *testing.T) {
 
 // The layer's reports hide its lateness, and its keyframes lie where those of a staggered layer that is in step might.
 func TestALateLayerThatLeavesNoClueCannotStepBack(t *testing.T) {
-	for _, lag := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond, 1800 * time.Millisecond, signal.DefaultTrail} {
+	for _, lag := range []time.Duration{400 * time.Millisecond, 900 * time.Millisecond, 1800 * time.Millisecond, signal.DefaultTrail, 4 * time.Second, 9 * time.Second} {
 		for _, noReports := range []bool{false, true} {
 			layers := []layer{{}, {base: 1 << 30, lag: lag, reportError: lag, noReports: noReports, first: 130, keyAt: 30}}
 			wantNoStepBack(t, shoot(rand.New(rand.NewPCG(1, 1)), layers, 0))

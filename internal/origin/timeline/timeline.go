@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -31,7 +32,7 @@ const (
 // Timeline belongs to one publication and one goroutine.
 type Timeline struct {
 	// Trail is the sender's. It bounds how late a layer can be when nothing ties it to the others.
-	Trail time.Duration
+	Trail signal.Trail
 
 	start func() media.Position
 	emit  func(*media.Frame)

@@ -57,6 +57,19 @@ func TestTwoEncodersWithLateVideoRepeatNothingAcrossACut(t *testing.T) {
 	})
 }
 
+// Both send a picture at the same moment, so trail=0 is true of their pictures. But the primary's audio is ahead of them.
+func TestAnEncoderThatFollowsOneWithLateVideoRepeatsNoAudio(t *testing.T) {
+	eachSeed(t, 12, func(w *world) {
+		primary, standby := w.twinsWithLateVideo(shape{origins: 2, edges: 2})
+		lag := w.upTo(2400 * time.Millisecond)
+		for i, s := range []*sender{primary, standby} {
+			s.rank.Twins, s.rank.Trail, s.encoder, s.chunks = "", noTrail, new(encoder), 1+2*i
+		}
+		primary.videoLag, standby.videoLag, standby.behind = lag, 0, lag
+		w.cutAndHeal(primary, standby)
+	})
+}
+
 // cutAndHeal gives one edge more of the primary than the standby's origin knows of. Its viewers come to the standby by a move or by the heal.
 func (w *world) cutAndHeal(primary, standby *sender) {
 	w.run(steady + 8*time.Second + w.upTo(2*time.Second))
