@@ -149,7 +149,7 @@ func (n *Node) describeSender(stats origin.SenderStats, requests uint64) status.
 	if stats.Rank.StandsBy {
 		sender.Priority = &stats.Rank.Priority
 	}
-	sender.Trail = milliseconds(stats.Trail)
+	sender.Trail, sender.TrailUnstated = milliseconds(stats.Trail), !stats.Rank.Trail.Stated
 	if stats.State == signal.OnAir {
 		sender.RequestsReceived = requests
 	}

@@ -60,6 +60,9 @@ func TestStatusSaysWhatATakeoverWillCostAndWhichStandbysWereClosed(t *testing.T)
 				t.Errorf("want a cost of %q for %s in:\n%s", s.want, stream, table.String())
 			}
 		}
+		if !strings.Contains(table.String(), "Warning, cup/camera, cup/stated: the sender on air states no trail") {
+			t.Errorf("want a warning of the primaries that could not come back in:\n%s", table.String())
+		}
 
 		time.Sleep(trail.CompareTime)
 		warnings := strings.Join(origin.report().Warnings, "\n")

@@ -151,9 +151,10 @@ type Sender struct {
 	Holder           string             `json:"holder"`  // the name in its token, or else that token's fingerprint
 	Address          string             `json:"address"` // where its media comes from
 	State            signal.SenderState `json:"state"`
-	Quiet            float64            `json:"quiet_ms"`           // since its latest media
-	Priority         *int               `json:"priority,omitempty"` // nil if it gave none
-	Trail            float64            `json:"trail_ms"`           // what its trail would add to the gap, if it took over now
+	Quiet            float64            `json:"quiet_ms"`                 // since its latest media
+	Priority         *int               `json:"priority,omitempty"`       // nil if it gave none
+	Trail            float64            `json:"trail_ms"`                 // what its trail would add to the gap, if it took over now
+	TrailUnstated    bool               `json:"trail_unstated,omitempty"` // it gives no trail=
 	Codec            string             `json:"codec"`
 	Layers           []Layer            `json:"layers"`
 	RequestsReceived uint64             `json:"requests_received"` // keyframe requests that reached the origin

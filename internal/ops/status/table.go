@@ -95,12 +95,31 @@ func (f Fleet) writeTakeovers(w io.Writer) {
 	}
 }
 
+// unableToReturn lists the streams whose sender on air states no trail, though a standby does. That is likely to be another encoder.
+func (f Fleet) unableToReturn() (streams []string) {
+	stated := map[string]bool{}
+	for _, s := range f.Senders {
+		if s.State == signal.StandingBy && !s.TrailUnstated {
+			stated[s.Broadcast+"/"+s.Stream] = true
+		}
+	}
+	for _, s := range f.Senders {
+		if stream := s.Broadcast + "/" + s.Stream; s.State == signal.OnAir && s.Priority != nil && s.TrailUnstated && stated[stream] {
+			streams = append(streams, stream)
+		}
+	}
+	return streams
+}
+
 // mostNamed is how many of those that share a warning are listed. The JSON has all.
 const mostNamed = 12
 
 // writeWarnings says each once, since the hosts of a fleet tend to be alike.
 func (f Fleet) writeWarnings(w io.Writer) {
 	subjects := map[string][]string{}
+	if streams := f.unableToReturn(); len(streams) > 0 {
+		subjects["the sender on air states no trail, so it cannot come back after a takeover by another encoder; give it trail= too"] = streams
+	}
 	for _, sender := range f.Senders {
 		for _, warning := range sender.Warnings {
 			subjects[warning] = append(subjects[warning], sender.Broadcast+"/"+sender.Stream)
