@@ -44,7 +44,7 @@ func (c *demoCommand) Run(ctx context.Context, log logFlags, lines *logqueue.Que
 	}
 	defer senders.CloseAll(all)
 	log.LogLevel = cmp.Or(log.LogLevel, new(slog.LevelWarn))
-	gateway, err := ingest.Start(ctx, ingest.Config{Doors: options.Doors, RTMP: "127.0.0.1:0", Priority: 1, MaxFeeds: demoFeeds, FFmpeg: "ffmpeg"}, log.logger(lines))
+	gateway, err := ingest.Start(ctx, ingest.Config{Doors: options.Doors, RTMP: "127.0.0.1:0", Priority: 1, Trail: "0", MaxFeeds: demoFeeds, FFmpeg: "ffmpeg"}, log.logger(lines))
 	if err != nil {
 		return err
 	}
