@@ -27,6 +27,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Standby senders](standby-senders.md)
 - [One keyframe gate](keyframe-gate.md)
 - [A sender's lateness is measured or stated](trail.md)
+- [A standby's trail is never assumed](standbys-without-a-trail.md)
 - [A cursor names its publication](named-cursors.md)
 - [A total order of senders](order-of-senders.md)
 - [Keyframe requests need a permit from a majority, which stays open until its receipt](permits.md)

@@ -14,7 +14,7 @@ Every change of sender skips the new sender's *trail*.
 | The sender gives `trail=` | That, or the measured one if that is more |
 | Both senders bring the same bytes | The measured one |
 | It is an earlier session of the same sender, or a restart | Zero |
-| Nothing | 2.5 s |
+| Nothing | 2.5 s. [A standby no longer gets that](standbys-without-a-trail.md) |
 
 `source.trailBehind` has the rule. The origin applies it before it goes on air. An edge applies it when it adopts a publication that was not fitted to its last one, as at a heal.
 A viewer that names an unknown publication skips it too (named-cursors.md).
@@ -90,5 +90,5 @@ A silence of the video beside live audio is still taken for a stopped clock. It 
 
 ## Tests
 
-`treesim/trail_test.go`, `trail/trail_test.go`, `TestStatusSaysWhatATakeoverWillCost`, `timeline/backlog_test.go`, `TestALayerThatBeginsAloneIsTiedToTheOthersByOneRequest` and `e2e/browser/stalled-encoder.test.js`.
+`treesim/trail_test.go`, `trail/trail_test.go`, `TestStatusSaysWhatATakeoverWillCostAndWhichStandbysWereClosed`, `timeline/backlog_test.go`, `TestALayerThatBeginsAloneIsTiedToTheOthersByOneRequest` and `e2e/browser/stalled-encoder.test.js`.
 The default, the restart rule, the long memory, the replay rule, the limit on displacing, the layers' skew and the stall's lateness were each removed in turn, and a test failed each time.

@@ -15,7 +15,10 @@ At the heal, a viewer on the primary's side heard 0.6 to 1.0 s again, in 3 of 4 
 
 **Cost.** A takeover by a sender whose video is over 0.2 s late skips the excess. The same four runs repeated nothing, and their video froze for 2.5 to 4.1 s, where it was 1.1 to 2.4 s.
 
-**Limits, from reading.** A session's first keyframe has no audio before it, so it shows no lag. And a sender's own lag stands for the other's. If only the other's video is late, this sender's audio trails by more than its pictures, and `trail=` must cover the audio. No test shows those.
+**Limits, from reading.** A session's first keyframe has no audio before it, so it shows no lag. That matters only if the other sender's lag is unknown too, as between sides of a split that have never met. No test shows it.
+
+**If only the other's video is late,** this sender's audio trails by more than its pictures. `TestAnEncoderThatFollowsOneWithLateVideoRepeatsNoAudio` failed in 9 of 12 seeds.
+The `Tail` now notes how far the stream had got beyond each keyframe in the last report that lacked it, and the greater of the two lags counts. That is a lower bound, so slow reports lengthen no takeover.
 
 **Test.** `TestTwoEncodersWithLateVideoRepeatNothingAcrossACut` in `treesim`. Without the fix, 11 of its 12 seeds fail. With it, 240 seeds pass.
 

@@ -2,7 +2,7 @@
 
 Ids: row 3 of the review of the checks of f187c207
 
-State: open
+State: partly fixed
 
 Found by: a model reviewer, on the checks
 
@@ -31,6 +31,25 @@ Skipping less needs proof that the new session's pictures are no later than the 
 
 Comparing decoded pictures cannot tell a repeat from a still scene, and the new origin has none of the old ones. Holding frames back before the drain would cut the freeze into two, but would skip the same pictures, and put viewers behind live.
 So P2 and f187c207's promise that a restart skips no default trail cannot both hold, and P2 is kept. Only the sender knows more, and says so with `trail=0` or `resume=`.
+
+**What does prove it.** The proof must come from the sender, but need not come from its operator. Two stock senders put a drawn id of their live source into every offer, and the door now takes it for `twins=` (`frontdoor/source.go`).
+
+| Sender | Sign | Used |
+|---|---|---|
+| Chromium | The ids of its tracks, which a page cannot set | Yes. A bare page that hung up and sent the same tracks again was on air in 0.15 to 0.21 s, in three tries. With new tracks it took 2.9 s |
+| OBS | Its SSRCs, which it draws once for an output, by its source | Yes. No real OBS was tried |
+| Firefox | The id of its `MediaStream` | No. A page can put other tracks into that |
+| GStreamer, Pion and other libraries | An equal SSRC or `msid` | No. Programs often set them to constants, which a second encoder shares |
+| The same | RTP timestamps and sequence numbers that carry on | Not built. None of the stock senders in our tests keeps them |
+| ffmpeg | None. It exits, and its loop starts a new process | |
+
+Each sign counts only beside the headers and the offer of the program that is known to draw it. The gateway keeps one `twins=` for an encoder's connection.
+Twins that follow each other now have their handshake held as senders with `trail=0` do, so that their first keyframe is of use.
+`TestOnlyADrawnIDNamesASendersSource`, `TestARestartOfTheSameSourceWaitsForNoTrail` and the schedule `default-trail-obs-origin-drains` hold this.
+
+The audit's sender draws new tracks, SSRCs, timestamps and a certificate for each session, and so shows no more than a restarted ffmpeg. Its time limits still cannot be kept together with P2.
+
+**A standby no longer gets the default** if it is another encoder ([standbys-without-a-trail.md](../standbys-without-a-trail.md)). The tests above state 2.5 s for it.
 
 **What the audit still finds.** Viewers who join during the wait are told `unavailable`, which is true, but which it counts as a refusal while there is room. Those of its encoder that ignores requests wait over 3 s.
 `TestASlowFirstKeyframeDoesNotLengthenARestart` holds the gain. `TestKnownIssues/a-drain-skips-the-default-trail`, whose encoder ignores requests, is expected to fail.

@@ -37,6 +37,25 @@ The later one's origin sees just what it would if the first origin had died, and
 
 None is taken. Each would break P5 or P6 at an ordinary fault, for a set-up that f187c207 excluded too, and that works only while the fleet is split.
 
+**The first and the third rule were then built together** ([the patch](../claims-that-await-a-lapse.patch)). `TestTwoLoneConnectionsAreAskedInTurnAcrossASplit` passed, and five tests of ordinary faults failed:
+
+| Test | With the patch |
+|---|---|
+| `TestALoneSenderNeedsNoMajorityAndWaitsForEachReceipt` | No request left in 10 s |
+| `TestOfTwoLoneConnectionsTheLaterIsAskedOnceTheOthersOriginIsSilent`, `TestASilentSessionsClaimDoesNotHoldUpItsSuccessor`, `TestALoneSenderThatRestartsDoesNotWaitForItsOldSessionsReceipt` | The successor was not asked within its 2.5 or 3 s |
+| `TestARestartCostsAnEncoderThatCanBeAskedOnlyTheDefaultTrail` | The video froze for 8 s, where 3.1 s is allowed |
+
+**Why no rule keeps all the promises.** Take two voters, each beside an origin, and an encoder that makes keyframes only when asked.
+
+1. B's machine is lost. A has the only connection, and P5 needs it to ask within seconds whenever a viewer fails over.
+2. A's machine is lost, and the encoder connects to B. Then B must do so.
+3. The link between them is cut, and the encoder makes a second connection to B.
+
+In 3, A gets the same messages as in 1, and B the same as in 2. So if viewers fail over on both sides at once, both ask. One of P3 and P5 must give way in one of the three, and the third is the one that a priority prevents.
+
+Two further rules were dropped on paper. A claim that counts for 3 s in place of 30 s would cost the successor little, but mends only splits in which one side has a majority, and stops requests at any pause of a single voter.
+Taking turns in slots that count from the encoder's last keyframe needs no word between the sides, but holds only for an encoder that answers within a slot.
+
 A claim also counts at a voter that has stopped or is catching up, after 2.75 s. That voter may have forgotten a permit, which matters only if a path holds that request for longer during a split.
 Likewise, a restarted voter that can copy from no other votes after 33 s, which outlasts a claim but not a request that is held after its end.
 
