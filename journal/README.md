@@ -184,6 +184,7 @@ A file describes the code as it was at the time, so a later decision may have re
 
 - [Simulating the whole loop](simulation.md)
 - [Tests that pass every time](steady-tests.md)
+- [Simulations that fail by chance](steady-seeds.md)
 - [Fitting the checks into 15 minutes on two cores](ci-time.md)
 - [A quick run of the tests, and a full one](quick-tests.md)
 - [A review of the whole code](code-review.md)

@@ -32,4 +32,4 @@ On real processes, 552 viewers who came in one second to an edge with 48 were al
 **Open.** In 2 of those seeds an earlier viewer froze for over 1 s. In the one that we read it was 1.2 s, as 3,000 connections came at once to a combined node, which is ten times what a door promises to answer.
 Under 5% of a core there is no price, and only the seats and the path bound a crowd.
 
-**Tests.** `TestANearlyIdleEdgeOffersACrowdNoMoreThanItCarries` and `TestACrowdGetsNoMoreRoomUntilItHasBeenMeasured` in `edge/overload`. In `TestKnownIssues` of `internal/sim`, `a-swamped-door-freezes-a-viewer` is expected to fail. At a0c6cfc8 none of the seeds from 166 to 1348 showed it, so its search begins after those.
+**Tests.** `TestANearlyIdleEdgeOffersACrowdNoMoreThanItCarries` and `TestACrowdGetsNoMoreRoomUntilItHasBeenMeasured` in `edge/overload`. In `TestKnownIssues` of `internal/sim`, `a-swamped-door-freezes-a-viewer` is expected to fail. It has [a schedule of its own](../steady-seeds.md#searches-for-known-issues), in which a few seeds also start newcomers late.

@@ -58,7 +58,7 @@ A window on unacknowledged bytes that is always in force, in place of the estima
 
 **Open.** Where the lowest layers take about 95% of the path, a few viewers are sent away, and a keyframe's backlog can make all skip a group. On processes, freezes of 1 to 2 s also recur for up to 20 s where they take less.
 Behind a short queue, a narrowing can cost two keyframes, so that some viewers freeze for over 3 s.
-Since [cuts judge the lowest layers by their true size](short-queue-sheds-viewers-who-fit.md), 6 of 60 seeds show that and none of the first ten, so its expected failure searches 100.
+Since [cuts judge the lowest layers by their true size](short-queue-sheds-viewers-who-fit.md), 6 of 60 seeds show that, so its expected failure has [a schedule of its own](../steady-seeds.md#searches-for-known-issues).
 
 **Tests.** The schedule `narrows-deep`, and `backlog_test.go`, `cut_test.go` and `surcharge_test.go`. `TestKnownIssues/a-deep-queue-keeps-collapsing` and `a-narrowing-costs-two-keyframes` are expected to fail.
 

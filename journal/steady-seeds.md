@@ -1,0 +1,48 @@
+# Simulations that fail by chance
+
+**Problem.** A seed gives the same run only of the same code. Most changes give it another, so each commit is a partly fresh draw of CI's 5,100 seeds.
+Two things then failed CI by chance: schedules that fail a few seeds in a hundred, and expected failures that search for a rare seed.
+
+## Schedules that passed by luck
+
+We ran two fresh draws of 1483a7da, and more seeds of whatever failed. "Expected" is the rate times the seeds that CI runs. The draws had about five failures each.
+
+| Schedule | Before | Expected | After | Cause |
+|---|---|---|---|---|
+| `twin-leaves`, and its selective form | 14 of 240 | 1.5 | 0 of 400 | [A distant sender was asked again a second late](bugs/migrant-misses-a-keyframe.md) |
+| `migrate-fleet-pauses` | 13 of 340 | 0.8 | 0 of 300 | [Frames were dated from before a pause](bugs/rare-seeds-of-migration.md) |
+| `medley` | 2 of 797 | 0.4 | Not fixed | [Floods at an edge that knows nothing of its path](bugs/rush-during-a-fault.md), and `full` for the seats of vanished viewers that had migrated |
+| `tournament-surge` | 2 of 28 | 0.3 | 0 of 40 | Doors heard of a surge a second late. Edges now count their audiences five times a second, in place of twice |
+| `narrows-deep` | 6 of 226 | 0.2 | Not fixed | See below |
+| `collapse-goodbyes` | 1 of 3 | Not known | Not fixed | The crowd's requests overflowed the path before it left |
+| `mobile-links` | 1 of 140 | 0.1 | Not fixed | A late start, which was not traced |
+| `surge-stated-bits` | 1 of 140 | Up to 0.5 | Not fixed | `full` at an edge that used 50% of its path, and was raising layers |
+
+The journal's causes for the first two were wrong or partial, and both were found in minutes by printing the times at the place of the decision.
+
+**A try for `narrows-deep`.** After a cut, the pace is halved for twice the forecast queue. In one seed that lasted 1.9 s beyond the real queue, and the halved packet rate was almost all taken by viewers' reports.
+We ended the drain once reports showed a short queue, and halved only the packets that the edge sends. In 40 seeds of a harder form of the schedule, 7 failed before and 6 after.
+The mean of the longest freezes fell from 2.46 to 2.24 s, but the worst rose from 4.0 to 4.6 s, where the cut had left the limit twice too high. That was not kept.
+Most of those failures come later, when the lowest layers take 85% of the path and all viewers skip a group.
+
+## Searches for known issues
+
+| Known issue | Searched up to | Showed in | Now | Shows in |
+|---|---|---|---|---|
+| `a-rush-during-a-fault-is-misled` | 5,000 seeds | 3 of 628 | A crowd comes just after a death | 4 of 24 |
+| `a-hand-over-stalls` | 3,000 | About 1 of 300 | Links of 200 ms lose 4% | 13 of 24 |
+| `a-swamped-door-freezes-a-viewer` | 1,500 | Under 1 of 1,000 | The edge has one viewer | 4 of 24 |
+| `a-short-queue-sheds-viewers-who-fit` | 1,000 | 0 of 40 | A fifth to spare, and a queue of 50 ms | 16 of 24 |
+| `a-limit-lasts-over-10-seconds` | 300 | 0 of 36 | The path narrows to just above a growing load | 24 of 24 |
+| `a-narrowed-path-is-slow-to-learn` | 300 | 0 of 36 | A twelfth of the path, and a queue of 15 ms | 13 of 24 |
+| `an-edge-fails-between-panels` | 300 | 4 of 44 | The death comes 10 ms after a renewal | 23 of 24 |
+| `goodbyes-overflow-the-path` | 200 | 0 of 30 | 2,000 connections close behind a deep queue | 24 of 24 |
+| `a-narrowing-costs-two-keyframes` | 100 | 2 of 40 | A thick top layer, and a queue of 15 ms | 24 of 24 |
+| `a-short-pause-costs-a-group`, `a-migrant-misses-a-keyframe` | 1,500; 300 | | Fixed | |
+
+The first and third remain searches, of about six seeds. Larger crowds, slower handshakes and lossy links did not make them likelier.
+The first now looks only for `measuring` in a failover, since `an-edge-heals-under-a-flood` has the late starts. Nothing provokes its rare false `full`.
+The third also showed late starts in 2 of 24 seeds, which its milder form does not have. Behind a queue of 60 ms, even 2,000 goodbyes froze nobody.
+
+The milder schedules still run their first seeds, and may fail only as before. `tight-goodbyes` and `owner-fails-between-panels` are replaced by their directed forms.
+Issues that show in a third of their seeds are now looked for in 30 or 40, and not in 10, which missed each of them once in a hundred runs.
