@@ -142,7 +142,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Timed data travels in the frames](timed-data.md)
 - [A message is owed until frames on air have carried it](owed-messages.md)
 - [Packagers agree by construction](packager.md)
-- [A recording is its playlists](recording.md)
+- [A recording is its playlists](recording.md), until 0.8.0
+- [A recording is the union of its takes](recording-takes.md)
 - [A node bundles the player](player-bundle.md)
 - [A playlist's address names one history of senders](hls-lineages.md)
 

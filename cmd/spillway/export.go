@@ -29,27 +29,22 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if cmp.Or(signal.CheckName("broadcast", broadcast), signal.CheckName("stream", stream)) != nil {
 		return fmt.Errorf("%q is not BROADCAST/STREAM", c.Stream)
 	}
+	if err := recording.CheckDirectory(c.Record); err != nil {
+		return err
+	}
 	whole, err := recording.Read(c.Record, media.StreamID{Broadcast: broadcast, Stream: stream})
 	if err != nil {
 		return err
 	}
-	if err := whole.CheckPlaylists(); err != nil {
-		return err
-	}
-	whole, missing := whole.OnDisk()
-	if len(missing) > 0 {
-		fmt.Fprintf(os.Stderr, "The folder lacks files that its playlists name, as a copy of a live recording may. Segments left out: %d, such as %s\n", len(missing), missing[0])
-	}
 	clip, audio := whole.Between(c.From, c.To), map[string]hls.Rendition{"opus": hls.Opus, "aac": hls.AAC}[c.Audio]
 	switch {
 	case whole.Empty():
-		return fmt.Errorf("%s has no recording of %s", c.Record, c.Stream)
+		return fmt.Errorf("%s has no recording of %s%s", c.Record, c.Stream, describeHoles(clip.Holes()))
 	case clip.Empty():
-		return fmt.Errorf("nothing was recorded between --from and --to; the recording ends at %s", whole.End().Format(time.RFC3339))
+		return fmt.Errorf("nothing was recorded between --from and --to; the recording ends at %s%s", whole.End().Format(time.RFC3339), describeHoles(clip.Holes()))
 	case clip.Has(hls.Opus) && !clip.Has(audio):
 		return errors.New("the recording has no AAC, because its packager had no ffmpeg that made any: leave out --audio")
 	}
-	clip = whole.Between(whole.KeyframeBefore(c.From), c.To)
 	file, err := os.OpenFile(c.File, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
 	if err != nil {
 		return err
@@ -57,11 +52,23 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err := cmp.Or(clip.Export(ctx, file, audio), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(c.File))
 	}
-	result := fmt.Sprintf("Wrote %v of %s to %s\n", clip.Length().Round(time.Second), c.Stream, c.File)
+	result := fmt.Sprintf("Wrote %v of %s to %s%s\n", clip.Length().Round(time.Second), c.Stream, c.File, describeHoles(clip.Holes()))
 	// This is no error: some AAC goes with each sender's end, and each restart of the packager.
 	if lacks := clip.MissingAAC(); audio == hls.AAC && lacks >= time.Second {
 		result += fmt.Sprintf("The AAC lacks %v of the audio, which silence replaces. Leave out --audio for all of it\n", lacks.Round(time.Second))
 	}
 	_, err = fmt.Print(result)
 	return err
+}
+
+// describeHoles returns a line for each, with the line's break in front of it.
+func describeHoles(holes []recording.Hole) (text string) {
+	for _, h := range holes {
+		if from := h.From.Format(time.RFC3339); h.To.IsZero() {
+			text += fmt.Sprintf("\nFrames may be missing after %s: %s", from, h.Cause)
+		} else {
+			text += fmt.Sprintf("\nFrames are missing for %v from %s: %s", h.To.Sub(h.From).Round(10*time.Millisecond), from, h.Cause)
+		}
+	}
+	return text
 }

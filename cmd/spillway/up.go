@@ -10,7 +10,10 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"spillway.example/spillway/internal/ops/launch"
+	"spillway.example/spillway/internal/packager/recording"
 )
 
 // readyWithin is far more than a hundred nodes need on a busy machine.
@@ -22,7 +25,7 @@ type fleetFlags struct {
 	Relays      int    `default:"2" help:"How many relays; with none, edges feed from the origins."`
 	Edges       int    `default:"3" help:"How many edges."`
 	Packagers   int    `help:"How many packagers, which serve HLS."`
-	Record      string `type:"path" placeholder:"DIR" help:"Have each packager record to a directory of its own name in this one."`
+	Record      string `placeholder:"DIR" help:"Have each packager record to a directory of its own name in this one."`
 	Seats       int    `placeholder:"PER_EDGE" help:"The most newcomers that each edge admits."`
 	NoMigration bool   `help:"Give sessions no backup edges, so that viewers must ask again when their edge fails or drains."`
 	State       string `placeholder:"FILE" help:"Write the tokens and nodes here, as JSON, once every node is ready."`
@@ -51,7 +54,12 @@ func (f fleetFlags) start(ctx context.Context, log logFlags, config launch.Confi
 		return nil, err
 	}
 	config.Origins, config.Relays, config.Edges, config.Seats = f.Origins, f.Relays, f.Edges, f.Seats
-	config.Packagers, config.Record = f.Packagers, f.Record
+	if err := recording.CheckDirectory(f.Record); err != nil {
+		return nil, err
+	}
+	if config.Packagers = f.Packagers; f.Record != "" {
+		config.Record = kong.ExpandPath(f.Record)
+	}
 	config.Secret, config.SecretFile, config.Log = os.Getenv(secretVariable), f.SecretFile, os.Stderr
 	config.LogLevel, config.LogFormat, config.NoMigration = log.LogLevel, log.LogFormat, f.NoMigration
 	if err := launch.ClearState(f.State); err != nil {

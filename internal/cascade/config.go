@@ -89,8 +89,8 @@ type Config struct {
 	Census func(*affinity.Census)
 	// AlwaysSelective makes a simulated fleet of a few streams behave as one of many.
 	AlwaysSelective bool
-	// Packager marks a node on the edges' tier that takes every stream, watched or not.
-	Packager bool
+	// Records has patterns of the broadcasts that a node on the edges' tier takes, watched or not. See wire.Demand.
+	Records []string
 	// Seatless marks one that seats no viewers. Front doors never hear of its load.
 	Seatless bool
 	// WallClock starts epochs and timelines. The default is time.Now.

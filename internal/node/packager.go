@@ -16,12 +16,15 @@ import (
 	"spillway.example/spillway/internal/ingest/ffmpeg"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager"
+	"spillway.example/spillway/internal/packager/recording"
 )
 
 func (p *plan) checkPackager() (err error) {
 	switch packages := p.has(fleet.Packager); {
 	case !packages && (p.Record != "" || p.HLSURL != ""):
 		return errors.New("--record and --hls-url need --role packager")
+	case recording.CheckDirectory(p.Record) != nil:
+		return recording.CheckDirectory(p.Record)
 	case p.RecordFor != 0 && (p.Record == "" || p.RecordFor < time.Minute):
 		return errors.New("--record-for needs --record, and must be at least 1m")
 	case len(p.RecordOnly) > 0 && p.Record == "":
@@ -74,7 +77,7 @@ func (n *Node) feedPackager(leaf *cascade.Config) {
 		return append(streams, n.packager.Watched()...), audiences
 	}
 	leaf.Missed = n.packager.Missed
-	if leaf.Packager = n.plan.Record != "" && len(n.plan.RecordOnly) == 0; leaf.Sink != nil {
+	if leaf.Records = n.plan.recorded(); leaf.Sink != nil {
 		leaf.Sink = sinks{leaf.Sink, n.packager}
 		return
 	}
@@ -128,6 +131,7 @@ func (s series) packager(stats packager.Stats) {
 		s.gauge("recording_queued_bytes", "Bytes of segments that wait for the disk.", float64(r.QueuedBytes))
 		s.counter("recording_segments_total", "Segments that the recorder has dealt with.", r.Stored)
 		s.counter("recording_dropped_segments_total", "Segments that the recording lacks, because the disk did not take or keep them, or those that they depend on.", r.Dropped)
+		s.counter("recording_holes_total", "Holes that have been stored in recordings, each with its cause. spillway export lists them.", r.Holes)
 		s.counter("recording_lost_frames_total", "Frames that the recording lacks, because they became part of no segment. A run that never arrived counts as one.", r.LostFrames)
 	}
 }

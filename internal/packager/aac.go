@@ -11,6 +11,7 @@ import (
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hls"
+	"spillway.example/spillway/internal/packager/recording"
 )
 
 const (
@@ -20,6 +21,10 @@ const (
 	encoderQueue = 1024
 	// maxUnanswered is how much audio an encoder may take in without any output. The rest counts as lost.
 	maxUnanswered = 10 * time.Second
+	// heldByEncoder is more audio than an encoder that works keeps to itself. That much goes when it is ended.
+	heldByEncoder = media.Second
+	// aacSlack is more than an AAC frame lies from the Opus packet that it is made of.
+	aacSlack = media.Second / 20
 )
 
 var (
@@ -33,7 +38,7 @@ type encoder struct {
 	publication media.PublicationName
 	start       media.Position   // the position of the converter's time zero
 	input       chan feed.Packet // to the goroutine that owns its ffmpeg, which ends when this is closed
-	unanswered  time.Duration    // of audio since its latest output
+	unanswered  []media.Position // of the packets that it has taken in, and made nothing of so far
 }
 
 // encode passes a frame to its stream's encoder if it is audio. Any frame of a new publication ends the old one's encoder.
@@ -45,22 +50,63 @@ func (p *Packager) encode(id media.StreamID, s *stream, frame *media.Frame) {
 		return
 	}
 	if p.encoders[id] == nil && len(p.encoders) < maxEncoders {
-		p.startEncoder(id, s, frame)
+		p.startEncoder(id, frame)
 	}
 	if e := p.encoders[id]; e != nil {
 		at := feed.FromTicks(int64(frame.Position - e.start))
 		select {
 		case e.input <- feed.Packet{PTS: at, DTS: at, Data: frame.Payloads[0]}:
-			if e.unanswered += feed.OpusDuration(frame.Payloads[0]); e.unanswered > maxUnanswered {
-				p.lose(id, errEncoderSilent)
-			}
+			e.unanswered = append(e.unanswered, frame.Position)
+			p.loseUnanswered(id, e, frame.Position-media.Ticks(maxUnanswered))
 		default:
-			p.lose(id, errEncoderStuck)
+			p.lose(id, e.lost(frame.Position, s), errEncoderStuck)
 		}
 	}
 }
 
-func (p *Packager) startEncoder(id media.StreamID, s *stream, first *media.Frame) {
+// awaited returns from where an encoder, which may be nil, has yet to deliver. It is zero if that has nothing to do.
+func (e *encoder) awaited() media.Position {
+	if e == nil || len(e.unanswered) == 0 {
+		return 0
+	}
+	return e.unanswered[0] - aacSlack
+}
+
+func (e *encoder) lost(position media.Position, s *stream) recording.Lost {
+	return recording.Lost{Publication: e.publication, Rendition: hls.AAC, From: position, To: position, Ahead: s.state.Ahead()}
+}
+
+// loseUnanswered counts the packets before a position of which the encoder has made nothing. Silence takes their place in the AAC.
+func (p *Packager) loseUnanswered(id media.StreamID, e *encoder, before media.Position) {
+	for ; len(e.unanswered) > 0 && e.unanswered[0] < before; e.unanswered = e.unanswered[1:] {
+		if !endsBeforePause(e.unanswered) {
+			p.lose(id, e.lost(e.unanswered[0], p.streams[id]), errEncoderSilent)
+		}
+	}
+}
+
+// endsBeforePause reports whether the first of some packets is among the last before their sender paused. Those fill no frame of AAC, and stay in the encoder.
+func endsBeforePause(packets []media.Position) bool {
+	for i := 1; i < len(packets) && packets[i-1]-packets[0] <= 2*aacSlack; i++ {
+		if packets[i]-packets[i-1] > 3*aacSlack {
+			return true
+		}
+	}
+	return false
+}
+
+// takeAAC takes a frame from a stream's encoder, which answers for the packets up to its end.
+func (p *Packager) takeAAC(id media.StreamID, e *encoder, sample cmaf.Sample) {
+	p.loseUnanswered(id, e, sample.Position-aacSlack)
+	for len(e.unanswered) > 0 && e.unanswered[0] < sample.End() {
+		e.unanswered = e.unanswered[1:]
+	}
+	s := p.streams[id]
+	s.update(func(state *hls.Stream) { state.AddAAC(e.name, sample) })
+	p.record(id, s)
+}
+
+func (p *Packager) startEncoder(id media.StreamID, first *media.Frame) {
 	e := &encoder{name: fmt.Sprintf("%s-%08x", p.config.Name, rand.Uint32()), publication: first.Publication.Name, start: first.Position}
 	e.input = make(chan feed.Packet, encoderQueue)
 	converter := ffmpeg.NewConverter(p.config.FFmpeg, ffmpeg.OpusToAAC(), func(_ int, packet feed.Packet) {
@@ -70,8 +116,7 @@ func (p *Packager) startEncoder(id media.StreamID, s *stream, first *media.Frame
 				return
 			}
 			for _, sample := range samples {
-				e.unanswered = 0
-				s.update(func(state *hls.Stream) { state.AddAAC(e.name, sample) })
+				p.takeAAC(id, e, sample)
 			}
 		})
 	}, p.config.Log.With("stream", id))
@@ -86,6 +131,9 @@ func (p *Packager) startEncoder(id media.StreamID, s *stream, first *media.Frame
 
 func (p *Packager) stopEncoder(id media.StreamID) {
 	if e := p.encoders[id]; e != nil {
+		if n := len(e.unanswered); n > 0 && e.unanswered[n-1]-e.unanswered[0] > heldByEncoder {
+			p.loseUnanswered(id, e, e.unanswered[n-1]+1)
+		}
 		delete(p.encoders, id)
 		close(e.input)
 	}

@@ -72,7 +72,7 @@ func fromDisk[T any](a *archive, key string, read func() (T, error)) (value T, e
 // recordedFile returns nil and no error if there is no such file.
 func (p *Packager) recordedFile(id media.StreamID, name string) ([]byte, error) {
 	return fromDisk(p.archive, id.String()+"/"+name, func() ([]byte, error) {
-		data, err := recording.ReadFile(p.archive.dir, id, name)
+		data, err := p.recorder.ReadFile(id, name)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil, p.recorder.CheckDisk()
 		}
@@ -85,7 +85,6 @@ type clip struct {
 	*recording.Recording
 	ended bool // it will not grow
 	whole *recording.Recording
-	from  time.Time
 }
 
 // readSpan returns the times that a request gives as from= and to=, or zero times.
@@ -114,15 +113,15 @@ func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
 	if err != nil {
 		return clip{}, err
 	}
-	current, over := whole, true
+	over := true
 	if s := p.stream(request.Stream); s != nil {
-		s.read(func(state *hls.Stream) { current, over = whole.Expecting(state.FirstPicture()), state.Over(mono.Now()) })
+		s.read(func(state *hls.Stream) { over = state.Over(mono.Now()) })
 	}
-	c := clip{current.Between(from, to), true, whole, from}
+	c := clip{whole.Between(from, to), true, whole}
 	if c.Empty() {
 		return clip{}, signal.Refuse(signal.NotFound, "this packager has no recording of %v at that time", request.Stream)
 	}
-	if !to.IsZero() && !whole.End().Before(to.Add(maxWait)) {
+	if !to.IsZero() && whole.IsFinalUntil(to) {
 		return c, nil
 	}
 	c.ended = over && !p.endings.mayGoOn(request.Stream, whole.End())
@@ -154,13 +153,6 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 	// Listing a recording of days takes the processor a while, so the viewers who ask meanwhile share the result.
 	key := fmt.Sprintf("%p %v %v %s", c.whole, c.ended, rendition, keep(request.Query, "from", "to", signingKey).Encode())
 	return fromDisk(p.archive, key, func() ([]byte, error) {
-		playlist, rest := c.Playlist(rendition, c.ended), c.whole
-		if p.config.RecordFor > 0 {
-			if !c.from.IsZero() {
-				rest = c.whole.Between(c.from, time.Time{})
-			}
-			playlist.Slide(c.whole.NumberingOf(rest, rendition))
-		}
-		return playlist.Text(p.addresses(request)), nil
+		return c.Playlist(rendition, c.ended, p.config.RecordFor > 0).Text(p.addresses(request)), nil
 	})
 }

@@ -77,21 +77,9 @@ func (d *demand) since(id media.StreamID) mono.Time {
 	return d.streams[id].first
 }
 
-// Watched lists the streams that the packager needs.
+// Watched lists the streams that players want. Those that the packager records have a standing subscription in the tree.
 func (p *Packager) Watched() []media.StreamID {
 	return p.demand.where(func(interest) bool { return true })
-}
-
-// wantRecorded renews the demand for the live streams that the packager records.
-func (p *Packager) wantRecorded() {
-	if len(p.config.RecordOnly) == 0 {
-		return // it records none, or gets all anyway
-	}
-	live, _ := p.Live()
-	for _, listing := range p.tree.Listed() {
-		live = append(live, listing.Stream)
-	}
-	p.demand.note(slices.DeleteFunc(live, func(id media.StreamID) bool { return !p.records(id) }), false)
 }
 
 func (p *Packager) records(id media.StreamID) bool {

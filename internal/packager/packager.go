@@ -50,8 +50,7 @@ type Tree interface {
 	// Doubt returns a refusal if a stream may be live although the packager has nothing of it.
 	Doubt(media.StreamID) error
 	RequestKeyframe(media.StreamID, media.TrackID)
-	// Subscribe, Listed and Fetch are as in cascade.Node.
-	Subscribe(media.StreamID)
+	// Listed and Fetch are as in cascade.Node.
 	Listed() []wire.Listing
 	Fetch(streams []media.StreamID, arrived func(media.StreamID) bool)
 }
@@ -67,7 +66,7 @@ type Packager struct {
 	others   *otherRecorders
 	keys     keys
 
-	startedAt mono.Time
+	absences absences
 
 	inbox    mailbox.Box[func()]
 	room     inboxLimit
@@ -86,7 +85,7 @@ type Packager struct {
 // New returns a packager that queues frames until Start is called.
 func New(config Config) (p *Packager, err error) {
 	p = &Packager{
-		config: config, startedAt: mono.Now(), wake: make(chan struct{}, 1), stop: func() {},
+		config: config, absences: absences{startedAt: time.Now()}, wake: make(chan struct{}, 1), stop: func() {},
 		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{}, peers: map[string]*peer{},
 		endings: newEndings(), others: newOtherRecorders(), keys: keys{ring: config.Ring, public: config.Public},
 	}
@@ -108,6 +107,9 @@ func (p *Packager) Start(tree Tree) {
 	ctx, stop := context.WithCancel(context.Background())
 	p.tree, p.stop = tree, stop
 	p.running.Go(func() { p.run(ctx) })
+	if p.recorder != nil {
+		go p.recorder.DoubtUnended(ctx, hls.EndAfter, p.receives)
+	}
 	if p.config.RecordFor > 0 {
 		go p.recorder.Retain(ctx, p.config.RecordFor)
 	}
@@ -119,7 +121,6 @@ func (p *Packager) run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-p.wake:
 		case <-ticks:
-			p.wantRecorded()
 			p.forgetExpired()
 			p.endings.review(p.tree)
 			p.followFleet(ctx)
@@ -133,7 +134,7 @@ func (p *Packager) run(ctx context.Context) {
 		}
 	}
 	for id := range p.streams {
-		p.end(id)
+		p.end(id, false)
 	}
 }
 
@@ -156,30 +157,16 @@ func (*Packager) Begin(media.StreamID) {}
 
 // Frame implements cascade.Sink.
 func (p *Packager) Frame(_ mono.Time, id media.StreamID, frame *media.Frame) {
-	if frame = p.room.admit(id, frame); frame == nil {
-		p.lose(id, errInboxFull)
+	admitted := p.room.admit(id, frame)
+	if admitted == nil {
+		p.lose(id, lostFrame(frame, 0), errInboxFull)
 		return
 	}
 	atOrigin := time.Now().Add(-frame.Age)
 	p.post(func() {
-		p.room.release(frame)
-		p.add(id, frame, atOrigin)
+		p.room.release(admitted)
+		p.add(id, admitted, atOrigin)
 	})
-}
-
-// lose counts a frame that no segment will have, if its stream is recorded.
-func (p *Packager) lose(id media.StreamID, why error) {
-	if p.records(id) {
-		p.recorder.LoseFrame(id, why)
-	}
-}
-
-// Missed counts a run of frames that the tree has not delivered, unless it began before the packager did.
-func (p *Packager) Missed(id media.StreamID, since mono.Time) {
-	if since >= p.startedAt {
-		p.lose(id, hls.ErrMissed)
-	}
-	p.post(func() { p.noteMissed(id) })
 }
 
 func (p *Packager) noteMissed(id media.StreamID) {
@@ -194,23 +181,17 @@ func (p *Packager) End(id media.StreamID) {
 		if p.endings.note(p.tree, id); p.isUnwanted(id) {
 			p.noteMissed(id)
 		}
-		p.end(id)
+		p.end(id, true)
 	})
 }
 
 func (p *Packager) add(id media.StreamID, frame *media.Frame, atOrigin time.Time) {
 	s, known := p.streams[id]
-	if len(p.config.RecordOnly) > 0 && !p.receives(id) && p.records(id) {
-		p.tree.Subscribe(id) // at any moment the fleet may get so many streams that it drops those without a subscription
-	}
 	if !known {
-		s = newStream(func(segment *hls.Segment) {
-			if p.records(id) {
-				p.recorder.Add(id, segment)
-			}
-		})
-		s.state.Lost = func(why error) { p.lose(id, why) }
+		s = newStream()
+		s.state.Lost = func(why error) { p.lose(id, lostFrame(s.frame, s.state.Ahead()), why) }
 	}
+	s.frame = frame
 	before := s.state.Changes()
 	s.update(func(state *hls.Stream) {
 		state.Add(frame)
@@ -228,15 +209,31 @@ func (p *Packager) add(id media.StreamID, frame *media.Frame, atOrigin time.Time
 		p.tree.RequestKeyframe(id, frame.Track)
 	}
 	p.encode(id, s, frame)
+	p.record(id, s)
+	p.settleAbsences(id, frame)
 }
 
-func (p *Packager) end(id media.StreamID) {
+// end closes a stream. The tree has ended it, unless the packager is stopping.
+func (p *Packager) end(id media.StreamID, byTree bool) {
 	p.stopEncoder(id)
 	if s := p.streams[id]; s != nil && s.state.Live() {
 		s.update(func(state *hls.Stream) { state.End(mono.Now()) })
-		if p.records(id) {
-			p.recorder.End(id)
+		p.record(id, s)
+		if lostEnd := p.settleAbsences(id, nil); p.records(id) {
+			p.recorder.End(id, byTree && !lostEnd)
 		}
+	}
+}
+
+// record passes on the segments that a stream has closed, if it is recorded.
+func (p *Packager) record(id media.StreamID, s *stream) {
+	closed := s.closed
+	if s.closed = nil; !p.records(id) {
+		return
+	}
+	s.update(func(state *hls.Stream) { closed = state.Settle(closed, p.encoders[id].awaited()) })
+	for _, segment := range closed {
+		p.recorder.Add(id, segment)
 	}
 }
 

@@ -14,7 +14,10 @@ import (
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
+	"spillway.example/spillway/internal/packager/hls"
 	"spillway.example/spillway/internal/packager/hlstest"
 	"spillway.example/spillway/internal/packager/recording"
 )
@@ -128,26 +131,6 @@ func TestChromiumsOwnPlayerGetsThreeWholeSegmentsOfANewStream(t *testing.T) {
 	}
 }
 
-type subscribingTree struct {
-	fedTree
-	streams []media.StreamID
-}
-
-func (t *subscribingTree) Subscribe(id media.StreamID) { t.streams = append(t.streams, id) }
-
-func TestAPackagerSubscribesToAStreamThatItRecordsAtTheFirstFrame(t *testing.T) {
-	tree := new(subscribingTree)
-	p := &Packager{tree: tree, config: Config{RecordOnly: []string{"cup"}}, streams: map[media.StreamID]*stream{}}
-	p.recorder = testkit.Must(recording.Open(t.TempDir(), slog.New(slog.DiscardHandler)))
-	defer p.recorder.Close()
-	for _, broadcast := range []string{"cup", "other", "cup"} {
-		p.add(media.StreamID{Broadcast: broadcast}, &media.Frame{Codec: media.VP8}, time.Now())
-	}
-	if len(tree.streams) != 1 || tree.streams[0].Broadcast != "cup" {
-		t.Errorf("it has subscribed to %v", tree.streams)
-	}
-}
-
 func TestAudioOfWhichFFmpegMakesNoAACCountsAsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, id := slog.New(slog.DiscardHandler), media.StreamID{Broadcast: "cup", Stream: "game"}
@@ -181,4 +164,32 @@ func TestAReloadOfTheMuxedPlaylistThatABrowserHasWaitsForANewerOne(t *testing.T)
 			t.Errorf("a reload has brought %d segments after %d", len(got), len(had))
 		}
 	})
+}
+
+func TestAACThatAnEncoderSkipsIsAHoleOnlyWhereTheSenderHadAudio(t *testing.T) {
+	for _, senderPauses := range []bool{false, true} {
+		log, id, dir := slog.New(slog.DiscardHandler), media.StreamID{Broadcast: "cup", Stream: "game"}, t.TempDir()
+		e := &encoder{name: "test", publication: 1, input: make(chan feed.Packet, encoderQueue)}
+		p := &Packager{tree: fedTree{}, config: Config{FFmpeg: "unused"}, streams: map[media.StreamID]*stream{}, encoders: map[media.StreamID]*encoder{id: e}}
+		p.recorder = testkit.Must(recording.Open(dir, log))
+		const start = 1_800_000_000 * media.Second
+		skipped := func(at media.Position) bool { return at >= start+3*media.Second && at < start+5*media.Second }
+		aac, sender := cmaf.AACInit.Silence(start, start+9*media.Second), hlstest.Sender{Publication: media.Publication{Name: 1}, FrameRate: 5, Group: time.Second, Height: 90}
+		for _, frame := range sender.Frames(start, start+8*media.Second) {
+			if !senderPauses || !skipped(frame.Position) {
+				p.add(id, frame, hls.Time(frame.Position))
+			}
+			for ; aac[0].End() < frame.Position; aac = aac[1:] {
+				if held := aac[0].Position + 3*aac[0].Length; !skipped(aac[0].Position) && !skipped(held) {
+					p.takeAAC(id, e, aac[0])
+				}
+			}
+		}
+		p.end(id, true)
+		p.recorder.Close()
+		holes, lost := testkit.Must(recording.Read(dir, id)).Holes(), p.recorder.Stats().LostFrames
+		if senderPauses && len(holes)+int(lost) > 0 || !senderPauses && (len(holes) != 1 || holes[0].To.Sub(holes[0].From).Round(time.Second) != 2*time.Second || lost < 90) {
+			t.Errorf("if the sender pauses (%v), %d frames are lost, and the holes are %v", senderPauses, lost, holes)
+		}
+	}
 }

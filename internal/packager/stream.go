@@ -14,10 +14,16 @@ type stream struct {
 	mu      sync.RWMutex
 	state   *hls.Stream
 	changed chan struct{} // closed, and replaced, when there is news for a waiting request
+
+	// These belong to the packager's goroutine.
+	frame  *media.Frame   // the latest
+	closed []*hls.Segment // since it last passed them on
 }
 
-func newStream(closed func(*hls.Segment)) *stream {
-	return &stream{state: hls.NewStream(closed), changed: make(chan struct{})}
+func newStream() *stream {
+	s := &stream{changed: make(chan struct{})}
+	s.state = hls.NewStream(func(segment *hls.Segment) { s.closed = append(s.closed, segment) })
+	return s
 }
 
 func byName(a, b media.StreamID) int { return cmp.Compare(a.String(), b.String()) }

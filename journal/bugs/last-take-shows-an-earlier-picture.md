@@ -1,7 +1,7 @@
 # A replay's last take without video shows an earlier picture
 
 Ids: none
-State: open
+State: fixed
 Found by: two model testers, of the operator's tools and of fixes, as a lead
 
 **How it showed.** A recording's last sender had only audio. Its replay went back from picture 221 of the sender before to picture 150, and held that.
@@ -11,3 +11,7 @@ Found by: two model testers, of the operator's tools and of fixes, as a lead
 **Fix.** None was tried. Holding the very last picture needs takes that can be joined without a discontinuity.
 
 **Test.** `TestALastTakeWithoutVideoShowsNoEarlierPicture` is expected to fail.
+
+## Fixed in 0.8.0
+
+The above describes 0.7.1. A take is black until it has a picture of its own. See [the decision](../recording-takes.md). It is shown by `TestALastTakeWithoutVideoShowsNoEarlierPicture`.

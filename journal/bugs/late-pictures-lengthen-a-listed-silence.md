@@ -1,7 +1,7 @@
 # A take's last pictures lengthen a silence that the replay has listed
 
 Ids: spool-7 (what is left of it)
-State: open
+State: fixed
 Found by: a test
 
 ## How it showed
@@ -23,3 +23,7 @@ None.
 ## The test
 
 `TestAGrowingReplayKeepsItsSilenceWhenATakesLastPicturesAreStoredLate` in `internal/packager/recording` is expected to fail.
+
+## Fixed in 0.8.0
+
+The above describes 0.7.1. The last pictures are stored before the settled position passes them, so the end of a span is known before its silence is listed. See [the decision](../recording-takes.md). It is shown by `TestAGrowingReplayKeepsItsSilenceWhenATakesLastPicturesAreStoredLate`.

@@ -1,7 +1,7 @@
 # A long break within a group of pictures
 
 Ids: shelf-3 and part of shelf-4, of 7c3d1276; mend-2, of 69635c70; close-1, of 7ea1b3e9
-State: partly fixed
+State: fixed
 Found by: a model tester of the operator's tools
 
 **How it showed.** A sender stood still for 15 s and went on without a keyframe. `export --from` a time in the break began with 48 pictures that could not be decoded, and the replay lacked those.
@@ -21,3 +21,7 @@ If another layer returns first than the one that the export had last, the export
 Beginning a new take there would lose every picture of slides that come over 10 s apart. Both need takes that can be joined without a discontinuity, which we did not try.
 
 **Tests.** `TestAnExportFromAfterALongBreakBeginsAtTheKeyframeBeforeIt`. `TestAReplayHasThePicturesBetweenALongBreakAndTheNextKeyframe` and `TestALongBreakWithinAGroupTakesNoTimeWithoutAudio` are expected to fail.
+
+## Fixed in 0.8.0
+
+The above describes 0.7.1. A break of over 10 s always begins a new span. If its first picture is no keyframe, a still of the group before the break goes in front of it, which fills the player's decoder again. See [the decision](../recording-takes.md). It is shown by `TestAReplayHasThePicturesBetweenALongBreakAndTheNextKeyframe` and `TestALongBreakWithinAGroupTakesNoTimeWithoutAudio`.

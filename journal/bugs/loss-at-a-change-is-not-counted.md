@@ -1,7 +1,7 @@
 # A recording loses frames uncounted if the sender changes or ends meanwhile
 
 Ids: soak-5 of 872eb005
-State: partly fixed
+State: fixed
 Found by: a model tester, on the operator's tools
 
 ## How it showed
@@ -28,3 +28,7 @@ The death of an origin whose stream nobody continues within 10 s now counts too.
 `TestARecorderCountsWhatItMissedInACutIfTheOriginStops` is expected to fail, both for a stream that came and went and for a takeover as the cut heals.
 
 **Review.** A model reviewer who did not write the change read `TestARecorderCountsAStreamThatCameAndWentDuringACut`. It lost only its mark as an expected failure.
+
+## Fixed in 0.8.0
+
+The above describes 0.7.1. Each offer names the last position of the publications before it, and parents tell recorders how far the streams got that are off the air. The recorder compares both with what it has. The calls to the origins are gone. If every node that knew of a stream has restarted, nobody can tell of it. See [the decision](../recording-takes.md). It is shown by `TestARecorderCountsWhatItMissedInACutIfTheOriginStops`.

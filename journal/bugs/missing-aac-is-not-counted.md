@@ -1,7 +1,7 @@
 # A recording lacks AAC without a warning
 
 Ids: shelf-12, of 7c3d1276
-State: partly fixed
+State: fixed
 Found by: a model tester of the operator's tools
 
 **How it showed.** The packager's ffmpeg could not be started again, and 6 s of 46 s had AAC. No counter rose, and `export --audio aac` said nothing.
@@ -15,3 +15,7 @@ Found by: a model tester of the operator's tools
 **Tests.** `TestAudioOfWhichFFmpegMakesNoAACCountsAsLost` and `TestARecordingKnowsHowMuchOfItsAudioHasNoAAC`.
 
 **What is left** (close-5, of 7ea1b3e9, by a model tester of fixes). A hole of up to 4 s, as when ffmpeg hangs and is replaced, is stored as silence, so `export` does not report it. Four hangs gave 10 s of silence in 31. No fix was tried, and no test shows it.
+
+## Fixed in 0.8.0
+
+The above describes 0.7.1. The packager keeps the positions of the Opus packets that ffmpeg has not answered. Those that its output skips count as lost, and are stored as a hole. A sender's own pause has no packets, and so no hole. See [the decision](../recording-takes.md). It is shown by `TestAACThatAnEncoderSkipsIsAHoleOnlyWhereTheSenderHadAudio`.

@@ -1,7 +1,7 @@
 # A pause inside a stored segment loses the pictures after it
 
 Ids: shelf-2, shelf-6 and part of shelf-3, of 7c3d1276
-State: partly fixed
+State: fixed
 Found by: a model tester of the operator's tools
 
 **How it showed.** A packager restarted during a sender's break, and the export lacked 59 pictures from after it, or had pictures without their references.
@@ -23,3 +23,7 @@ A seeded test found it, and then a second such case in 1 of 600 seeds. 4,000 see
 **Tests.** `TestAPackagerThatRestartsInASendersBreakLosesNoFrame`, `TestAPackagerThatRestartsNearAPauseStoresEachFrameOnce`, `TestAnExportFillsALayersPauseWithinOneSegment` and `TestAReplayGoesOnAtTheFirstKeyframeAfterALongBreak`.
 
 **Review.** A model reviewer who did not write the change checked `expireBySeconds` and `recordInTime`, neither of which f187c207 had. They still date each file by the end of its segment, now also for both halves of a divided one, and their steps and verdicts are the same.
+
+## Fixed in 0.8.0
+
+The above describes 0.7.1. The recorder divides a segment at every pause, whatever ends it. See [the decision](../recording-takes.md). It is shown by `TestAnExportFillsALayersPauseThatEndsWithoutAKeyframe`.

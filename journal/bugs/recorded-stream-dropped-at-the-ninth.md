@@ -1,7 +1,7 @@
 # A recorder drops a new stream as the fleet passes 8 streams
 
 Ids: desk-9
-State: partly fixed
+State: fixed
 Found by: a model tester, on the operator's tools
 
 ## How it showed
@@ -30,3 +30,7 @@ That is the cost above. With a keyframe every 2 s, no start in virtual time had 
 ## The test
 
 `TestAPackagerSubscribesToAStreamThatItRecordsAtTheFirstFrame` in `internal/packager`, and `TestAStreamThatIsFetchedAgainHasLostFramesOnlyIfItSkipsSome` in `internal/packager/hls`.
+
+## Fixed in 0.8.0
+
+The above describes 0.7.1. The packager's patterns go to its parents as a standing subscription, so each node wants a matching stream from its first offer. `TestAPackagerSubscribesToAStreamThatItRecordsAtTheFirstFrame` went with the mechanism that it tested. See [the decision](../recording-takes.md). It is shown by `TestARecorderLosesNothingOfAStreamThatStartsJustBeforeTheNinth`.

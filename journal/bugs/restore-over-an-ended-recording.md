@@ -1,7 +1,7 @@
 # A backup that is copied over an ended recording hides its newer takes
 
 Ids: spool-8 (what was left of it)
-State: partly fixed
+State: fixed
 Found by: a test
 
 ## How it showed
@@ -39,3 +39,7 @@ A file does not hold everything that its entry did. `ahead` is estimated from th
 `TestABackupThatIsCopiedInAfterTheLastSenderLosesNoTake`, and those of `unlisted_test.go` in `internal/packager/recording`. The last two there show what remains, and are expected to fail.
 
 **Review.** A model reviewer who did not write the change checked `TestABackupThatIsCopiedInAfterTheLastSenderLosesNoTake`. It lost only its mark as an expected failure, so it must now pass.
+
+## Fixed in 0.8.0
+
+The above describes 0.7.1. A recording is now the union of its folder's journals, playlists and whole files, so no copy hides anything. See [the decision](../recording-takes.md). It is shown by `TestALaterRecordingThatIsCopiedOverAnEarlierOneHidesNoTake` and `TestABackupOfALiveStreamThatLacksOneSegmentHidesNone`, in `copies_test.go`.

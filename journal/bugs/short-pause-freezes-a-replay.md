@@ -1,7 +1,7 @@
 # A layer's short pause freezes its replay
 
 Ids: feed-5 of 872eb005, near-5 of bcebadf8
-State: partly fixed
+State: fixed
 Found by: a model tester, on clients and connectors
 
 ## How it showed
@@ -30,3 +30,7 @@ With keyframes 5 s apart, a pause of 2.5 s still froze the replay in both of two
 `TestAnotherLayerStandsInForAShortPause` in `internal/packager/recording`. `TestAnotherLayerStandsInForAShortPauseInALongGroup` is expected to fail.
 
 **Review.** A model reviewer who did not write the change read `TestAnotherLayerStandsInForAShortPause`. Its counting moved into a helper, with the same inputs and check.
+
+## Fixed in 0.8.0
+
+The above describes 0.7.1. Replays and exports choose layers by whole groups, in one function. A replay with several layers holds each group back until the next has begun. See [the decision](../recording-takes.md). It is shown by `TestAnotherLayerStandsInForAShortPauseInALongGroup`.

@@ -130,17 +130,6 @@ type Catalog struct {
 // Records returns every record, oldest first. The caller must not change the slice.
 func (c *Catalog) Records() []*Record { return c.records }
 
-// CarriedSince returns the last publication that the node carried of each stream, if it had a frame after the given time.
-func (c *Catalog) CarriedSince(since mono.Time) map[media.StreamID]Span {
-	spans := map[media.StreamID]Span{}
-	for _, r := range c.records {
-		if r.Carried.FrameAt > since {
-			spans[r.Stream] = r.Carried
-		}
-	}
-	return spans
-}
-
 // Find returns the stream's record, or nil.
 func (c *Catalog) Find(stream media.StreamID) *Record { return c.byStream[stream] }
 

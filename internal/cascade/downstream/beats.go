@@ -22,6 +22,8 @@ const trialTime = 2 * time.Second
 // takeDemand notes what a child subscribes to. A relay then wants it too.
 func (d *Children) takeDemand(now mono.Time, c *child, demand wire.Demand) {
 	c.scope = demand.Scope
+	c.recorder.patterns.Renew(now, demand.Patterns)
+	d.feeds.WantMatching(now, demand.Patterns)
 	for _, resume := range demand.Resumes {
 		d.feeds.TakeResume(now, resume)
 	}
@@ -78,6 +80,10 @@ func (d *Children) Send(now mono.Time, beat, round bool) {
 		}
 		if round {
 			c.wants.expire(c.heardAt.Add(-wantTimeout))
+			c.recorder.patterns.Expire(c.heardAt.Add(-wantTimeout))
+			d.nameMatching(now, c, 0)
+		} else if news {
+			d.nameMatching(now, c, d.roundAt)
 		}
 		if c.offersDue = c.offersDue || news; c.greeted && c.pacer.Due(now, round || beat && c.active, news || c.beatDue) {
 			if common == nil {
@@ -182,6 +188,9 @@ func (d *Children) sendBeat(now mono.Time, c *child, common *commonBeat, round b
 	}
 	if beat.Directory = d.feeds.Directory.Version(); c.active || d.feeds.Directory.Len() <= directory.ChangesPerBeat || now.Sub(c.connectedAt) >= trialTime {
 		beat.Changes = d.feeds.Directory.ChangesAfter(c.directory)
+	}
+	if round {
+		beat.Past = d.pastFor(now, &c.recorder)
 	}
 	c.beatDue, c.briefed = false, true
 	c.pacer.Sent(now, max(streams, d.feeds.Directory.Len()/2)+len(beat.Changes))

@@ -61,6 +61,7 @@ type child struct {
 	drained   bool
 	deaf      bool // it no longer hears this node
 	scope     wire.Scope
+	recorder  recorder
 	wants     subscriptions
 	directory int64 // the version that it has
 

@@ -29,6 +29,7 @@ type demand struct {
 	scope     wire.Scope
 	allSince  mono.Time         // when it last began to want everything; zero if it always has
 	named     []*catalog.Record // oldest first
+	patterns  Patterns
 }
 
 // interest is what a node wants of one stream.
@@ -72,6 +73,12 @@ func (s *Set) Want(now mono.Time, r *catalog.Record) {
 	in.namedAt = now
 }
 
+// WantMatching is Want for every stream that matches a pattern, from its first offer on.
+func (s *Set) WantMatching(now mono.Time, patterns []string) { s.demand.patterns.Renew(now, patterns) }
+
+// Matches reports whether a stream is recorded at the node, or below it.
+func (s *Set) Matches(stream media.StreamID) bool { return s.demand.patterns.Match(stream) }
+
 // Wants reports whether the node wants a stream's chunks.
 func (s *Set) Wants(r *catalog.Record) bool {
 	return s.Scope() == wire.AllChunks || s.streams.Of(r).interest.namedAt != 0
@@ -95,7 +102,7 @@ func (s *Set) DueAt(r *catalog.Record) mono.Time {
 
 // Demand returns what the node subscribes to at its parents.
 func (s *Set) Demand() wire.Demand {
-	d := wire.Demand{Scope: s.demand.scope, Wants: make([]media.StreamID, len(s.demand.named))}
+	d := wire.Demand{Scope: s.demand.scope, Patterns: s.demand.patterns.list(), Wants: make([]media.StreamID, len(s.demand.named))}
 	for i, r := range s.demand.named {
 		d.Wants[i] = r.Stream
 	}
@@ -104,7 +111,7 @@ func (s *Set) Demand() wire.Demand {
 
 // DemandAt is Demand without the streams that other origins than the named one are delivering.
 func (s *Set) DemandAt(now mono.Time, origin string) wire.Demand {
-	d := wire.Demand{Scope: s.demand.scope}
+	d := wire.Demand{Scope: s.demand.scope, Patterns: s.demand.patterns.list()}
 	for _, r := range s.demand.named {
 		if f := s.Of(r); f == nil || f.Origin() == origin || !f.Delivering(now) {
 			d.Wants = append(d.Wants, r.Stream)
@@ -140,6 +147,7 @@ func (s *Set) fetching(now mono.Time, f *Feed) bool {
 }
 
 func (s *Set) expireWants(now mono.Time) {
+	s.demand.patterns.Expire(now.Add(-wantLife))
 	before := len(s.demand.named)
 	s.demand.named = slices.DeleteFunc(s.demand.named, func(r *catalog.Record) bool {
 		in := &s.streams.Of(r).interest

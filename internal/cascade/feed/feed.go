@@ -40,12 +40,13 @@ type Feed struct {
 	Source   splice.Source
 	Position media.Position // the highest that the origin is known to have sent
 	LeaseEnd mono.Time      // until then it counts as delivering
-	Lag      time.Duration  // this and the next five are as in wire.Offer
+	Lag      time.Duration  // this and the next six are as in wire.Offer
 	Keys     wire.Keys
 	Tracks   wire.Tracks
 	doubt    time.Duration
 	follows  wire.PublicationID
 	lead     media.Position
+	after    media.Position
 
 	next      repair.Seq // every chunk before it has been released, or given up
 	beganAt   mono.Time
@@ -100,7 +101,7 @@ func (f *Feed) Offer(now mono.Time) wire.Offer {
 		Heard: f.heard(now), StartAge: now.Sub(f.Record.Carried.StartedAt), OriginAge: now.Sub(f.vouchedAt),
 		Oldest: f.log.oldest, Seed: f.log.seed(), End: f.log.pushed, Ended: !f.Live() && f.log.pushed == f.next,
 		Starved: f.Starved(), Bare: f.bare, Tracks: f.Tracks, Lease: f.LeaseEnd.Sub(now), Source: f.Source.Wire(now),
-		Doubt: f.doubt, Lag: f.Lag, Follows: f.follows, Lead: f.lead, Keys: f.Keys,
+		Doubt: f.doubt, Lag: f.Lag, Follows: f.follows, Lead: f.lead, After: f.after, Keys: f.Keys,
 	}
 }
 
@@ -188,7 +189,7 @@ func (s *Set) Of(r *catalog.Record) *Feed {
 // Begin starts a publication at its origin, in place of the stream's last.
 func (s *Set) Begin(now mono.Time, r *catalog.Record, span catalog.Span, source splice.Source, joint splice.Joint) *Feed {
 	f := s.carry(now, r, span, FirstChunk)
-	f.Source, f.Position, f.follows, f.lead = source, joint.Start, joint.Follows, joint.Lead
+	f.Source, f.Position, f.follows, f.lead, f.after = source, joint.Start, joint.Follows, joint.Lead, joint.After
 	return f
 }
 

@@ -52,6 +52,9 @@ func (s *Set) TakeOffer(now, sentAt mono.Time, offer *wire.Offer) (began *Feed) 
 	r.HearOffer(now, sentAt, &offer.Heard)
 	span := catalog.Span{Epoch: offer.Epoch, StartedAt: sentAt.Add(-offer.StartAge), FrameAt: sentAt.Add(-offer.Age)}
 	f := s.Of(r)
+	if s.demand.scope < wire.AllChunks && s.Matches(r.Stream) {
+		s.Want(now, r)
+	}
 	takesChunks := s.Wants(r) && !offer.Bare
 	// One that is halfway to being dropped as an orphan is left alone, or the node would drop it and take it up again by turns.
 	worthTaking := !offer.Ended && offer.OriginAge <= OrphanTimeout/2
@@ -97,10 +100,14 @@ func (s *Set) adopt(now, sentAt mono.Time, r *catalog.Record, span catalog.Span,
 	first := offer.Seed
 	if takesChunks {
 		first = s.resumes.take(offer)
-		s.noteMissedAtChange(now, r, span, first)
+		// A recorder, and a relay that feeds one, need all of a new publication, however many keyframes it has had by now.
+		if offer.Oldest == FirstChunk && offer.StartAge <= StaleAfter && s.Matches(r.Stream) {
+			first = FirstChunk
+		}
+		s.noteMissedAtChange(now, r, span, offer, first)
 	}
 	f := s.carry(now, r, span, first)
-	f.Source, f.follows, f.lead = splice.SourceOf(sentAt, offer.Source), offer.Follows, offer.Lead
+	f.Source, f.follows, f.lead, f.after = splice.SourceOf(sentAt, offer.Source), offer.Follows, offer.Lead, offer.After
 	if f.bare = !takesChunks; f.bare {
 		return f
 	}

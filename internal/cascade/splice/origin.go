@@ -292,6 +292,7 @@ func (c *Candidate) gap(now, captured mono.Time) time.Duration {
 
 // Joint says how a new publication joins the one before.
 type Joint struct {
+	After   media.Position     // as in wire.Offer
 	Start   media.Position     // of its first keyframe
 	Floor   media.Position     // its pictures up to this position may have been shown
 	Follows wire.PublicationID // the publication that it was fitted to, or zero
@@ -304,7 +305,7 @@ func (c *Candidate) Start(now mono.Time, wall time.Time, arrived, captured, woke
 	r, t := c.record, c.tail
 	c.meter.Settle(c.reference())
 	c.Source.Opening, c.Source.Skipped, c.Source.Ahead = c.sampler.Opening, c.trail, c.ahead()
-	joint := Joint{Start: max(media.Position(wall.UnixMicro()*9/100)-media.Ticks(now.Sub(arrived)), media.Second), Floor: r.Position}
+	joint := Joint{Start: max(media.Position(wall.UnixMicro()*9/100)-media.Ticks(now.Sub(arrived)), media.Second), Floor: r.Position, After: r.Position}
 	stoppedAt := r.PositionAt
 	if c.tailIsLatest(now) {
 		joint.Follows = t.Epoch.Publication

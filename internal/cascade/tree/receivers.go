@@ -121,6 +121,9 @@ func (r *receiver) TakeBeat(now, sentAt mono.Time, from topology.Peer, beat *wir
 			r.arbiter.Decided(began.Record)
 		}
 	}
+	for i := range beat.Past {
+		r.feeds.TakePast(now, sentAt, &beat.Past[i])
+	}
 	for _, audience := range beat.Audiences {
 		if r.audiences.takeTotal(now, audience); audience.Size.Fills(r.standing.Edges) {
 			r.feeds.Want(now, r.feeds.Catalog.Of(audience.Stream))
@@ -251,13 +254,13 @@ type Edge struct {
 	*receiver
 	*health.Split
 	load          signal.Load
-	packager      bool
+	records       []string
 	seatless      bool
 	subscriptions subscriptions
 }
 
 func newEdge(config Config) *Edge {
-	e := &Edge{packager: config.Packager, seatless: config.Seatless, subscriptions: subscriptions{renewedAt: map[media.StreamID]mono.Time{}}}
+	e := &Edge{records: config.Records, seatless: config.Seatless, subscriptions: subscriptions{renewedAt: map[media.StreamID]mono.Time{}}}
 	e.receiver = newReceiver(config, e, config.Sink)
 	e.Split = health.NewSplit(e.monitor, e.edges)
 	return e

@@ -57,6 +57,13 @@ func (e *Edge) SetWatched(now mono.Time, streams []media.StreamID, audiences []a
 	for _, stream := range streams {
 		s.renew(now, stream)
 	}
+	if len(e.records) > 0 && e.feeds.Scope() < wire.AllChunks { // parents of release 0.7.1 take no patterns
+		for _, listing := range e.feeds.Directory.All() {
+			if e.feeds.Matches(listing.Stream) {
+				s.renew(now, listing.Stream)
+			}
+		}
+	}
 	maps.DeleteFunc(s.renewedAt, func(_ media.StreamID, at mono.Time) bool { return now.Sub(at) > subscriptionLinger })
 	s.streams = slices.DeleteFunc(s.streams, func(stream media.StreamID) bool { return s.renewedAt[stream] == 0 })
 }
@@ -119,7 +126,7 @@ func (e *Edge) renewWants(now mono.Time) wire.Scope {
 			e.feeds.Want(now, e.feeds.Catalog.Of(stream))
 		}
 	}
-	if e.packager {
+	if e.feeds.WantMatching(now, e.records); slices.Contains(e.records, "*") {
 		return wire.AllChunks
 	}
 	return wire.Named

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/cascade/catalog"
 	"spillway.example/spillway/internal/cascade/downstream"
 	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/cascade/feed"
@@ -22,7 +21,6 @@ import (
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/protocol"
-	"spillway.example/spillway/internal/media"
 )
 
 // Config describes a node.
@@ -42,7 +40,7 @@ type Config struct {
 
 	Sink     feed.Sink   // an edge's
 	Missed   feed.Missed // an edge's, or nil
-	Packager bool        // the leaf feeds a packager that records every stream
+	Records  []string    // the patterns of the broadcasts that the leaf's packager records, as in wire.Demand
 	Seatless bool        // the leaf seats no viewers, and so reports no load
 }
 
@@ -74,8 +72,6 @@ type Node interface {
 	Edges() []loads.Edge
 	// Streams lists the live publications that the node carries.
 	Streams() []feed.Stats
-	// CarriedSince is as in catalog.Catalog.
-	CarriedSince(mono.Time) map[media.StreamID]catalog.Span
 	// Census returns what front doors need to know of the audiences, or nil unless the fleet is selective.
 	Census(now mono.Time) *affinity.Census
 	// Stats returns a snapshot of the node.
@@ -136,11 +132,6 @@ func newCore(config Config, sink feed.Sink) core {
 func (c *core) SetStanding(standing topology.Standing) { c.standing = standing }
 func (c *core) Edges() []loads.Edge                    { return c.edges.Edges() }
 func (c *core) Streams() []feed.Stats                  { return c.feeds.Stats() }
-
-// CarriedSince implements Node.
-func (c *core) CarriedSince(since mono.Time) map[media.StreamID]catalog.Span {
-	return c.feeds.Catalog.CarriedSince(since)
-}
 
 // NoteStep implements Node.
 func (c *core) NoteStep(now mono.Time, took time.Duration) { c.port.Lateness.Note(now, took) }

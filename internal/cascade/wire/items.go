@@ -73,6 +73,8 @@ type Offer struct {
 	Follows PublicationID
 	Lead    media.Position
 	Keys    Keys
+	// After is the highest position of the publications before it, or zero. A recorder that has less has missed some frames.
+	After media.Position
 }
 
 // Keys are a publication's latest samples, by track, from which origins measure a standby's trail. One without a digest has not come.
@@ -114,6 +116,13 @@ func (o *Offer) code(c *framing.Coder) {
 	framing.Number(c, &o.Follows)
 	framing.Number(c, &o.Lead)
 	o.Keys.code(c, o.Position)
+	var back media.Position // which takes fewer bytes
+	if o.After != 0 {
+		back = o.Position - o.After
+	}
+	if framing.Number(c, &back); c.Reading() && back != 0 {
+		o.After = o.Position - back
+	}
 }
 
 // Source is the sender of a publication.

@@ -73,6 +73,7 @@ type Beat struct {
 	Served       []Served
 	Reached      []Reached // only from a relay
 	Loads        []Load
+	Past         []Heard // some of the streams that match the child's Patterns, and have had no frames for a while
 }
 
 func (*Beat) tag() byte { return tagBeat }
@@ -97,6 +98,7 @@ func (b *Beat) write(w *framing.Writer) {
 	framing.WriteItems(w, tagAudience, b.Audiences, codeAudience)
 	framing.WriteItems(w, tagClaim, b.Claims, (*Claim).code)
 	framing.WriteItems(w, tagLoad, b.Loads, (*Load).code)
+	framing.WriteItems(w, tagHeard, b.Past, (*Heard).code)
 }
 
 func (b *Beat) read(c *framing.Coder, tag byte) {
@@ -117,6 +119,8 @@ func (b *Beat) read(c *framing.Coder, tag byte) {
 		framing.ReadItem(c, &b.Offers, (*Offer).code)
 	case tagLoad:
 		framing.ReadItem(c, &b.Loads, (*Load).code)
+	case tagHeard:
+		framing.ReadItem(c, &b.Past, (*Heard).code)
 	default:
 		c.SkipItem()
 	}
@@ -182,7 +186,7 @@ func (r *Report) read(c *framing.Coder, tag byte) {
 		c.Group(func(c *framing.Coder) { codeAge(&r.Late, c) })
 	case tagKeyframeRequest:
 		framing.ReadItem(c, &r.KeyframeRequests, (*KeyframeRequest).code)
-	case tagWant, tagResume:
+	case tagWant, tagResume, tagPattern:
 		r.readItem(c, tag)
 	case tagAudience:
 		framing.ReadItem(c, &r.Audiences, codeAudience)

@@ -20,8 +20,11 @@ const (
 // Demand is what a child subscribes to.
 type Demand struct {
 	Scope   Scope
-	Wants   []media.StreamID // these and the next travel as items
+	Wants   []media.StreamID // these and the next two travel as items
 	Resumes []Resume
+	// Patterns, as for path.Match, cover the broadcasts that are recorded at the child or below it.
+	// It wants each of their streams from its start, and word of those that are past.
+	Patterns []string
 }
 
 // Resume says from which chunk a child would need a publication that its parent does not carry yet.
@@ -38,6 +41,7 @@ func (r *Resume) code(c *framing.Coder) {
 func (d *Demand) writeItems(w *framing.Writer) {
 	framing.WriteItems(w, tagResume, d.Resumes, (*Resume).code)
 	framing.WriteItems(w, tagWant, d.Wants, codeStream)
+	framing.WriteItems(w, tagPattern, d.Patterns, codeText)
 }
 
 func (d *Demand) readItem(c *framing.Coder, tag byte) {
@@ -46,6 +50,8 @@ func (d *Demand) readItem(c *framing.Coder, tag byte) {
 		framing.ReadItem(c, &d.Resumes, (*Resume).code)
 	case tagWant:
 		framing.ReadItem(c, &d.Wants, codeStream)
+	case tagPattern:
+		framing.ReadItem(c, &d.Patterns, codeText)
 	default:
 		c.SkipItem()
 	}
@@ -89,6 +95,8 @@ func codeAudience(a *affinity.Audience, c *framing.Coder) {
 	codeStream(&a.Stream, c)
 	framing.Number(c, &a.Size)
 }
+
+func codeText(text *string, c *framing.Coder) { c.Text(text) }
 
 func codeStream(id *media.StreamID, c *framing.Coder) {
 	c.Text(&id.Broadcast)

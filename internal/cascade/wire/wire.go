@@ -49,6 +49,7 @@ const (
 	tagSymbol
 	tagLate
 	tagResume
+	tagPattern
 )
 
 var (

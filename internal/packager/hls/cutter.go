@@ -19,6 +19,7 @@ type cutter struct {
 	opened      func(*Segment)
 	closed      func(*Segment)
 	mayCut      func(media.Position) bool // if it is set, a keyframe begins a segment only where this allows
+	afterPause  bool                      // as in Segment, for its first
 
 	held    cmaf.Sample   // the newest sample, which waits because the next one gives its duration
 	init    *cmaf.Init    // of the latest keyframe
@@ -27,9 +28,6 @@ type cutter struct {
 	listed  bool          // whether live playlists have that segment
 	samples int           // in that segment
 	pending []cmaf.Sample // of the open part
-
-	interval media.Position // between the held sample and the one before
-	paused   bool           // there has been a pause since the last keyframe before the held sample
 }
 
 // begin takes the run's first sample, a keyframe. If the publication had samples before it, then one of those may have begun this slot's segment.
@@ -44,8 +42,6 @@ func (c *cutter) add(next cmaf.Sample) {
 	sample := c.held
 	c.held = next
 	c.cutBefore(sample, slotOf(next.Position) > slotOf(sample.Position))
-	interval := next.Position - sample.Position
-	c.paused, c.interval = c.paused && !sample.Key() || isPause(interval, c.interval), interval
 	if len(c.pending) > 0 && next.Position-c.pending[0].Position > partTarget {
 		c.closePart(sample.Position, false)
 	}
@@ -73,8 +69,6 @@ func (c *cutter) cutBefore(sample cmaf.Sample, lastOfSlot bool) {
 		c.openSegment(sample, slot, true)
 	} else if c.segment == nil { // other packagers may have begun this slot's segment earlier, so its rest is only recorded
 		c.openSegment(sample, slot, false)
-	} else if c.rendition.IsVideo() && c.paused && sample.Key() && c.segment.Resumes == 0 {
-		c.segment.Resumes = sample.Position
 	}
 }
 
@@ -83,7 +77,7 @@ func (c *cutter) openSegment(first cmaf.Sample, slot int64, listed bool) {
 	number := c.slot + c.publication.Ordinal
 	c.segment = &Segment{
 		Rendition: c.rendition, Publication: c.publication.Name, Name: fmt.Sprintf("%s-%d.m4s", c.prefix, number),
-		Start: first.Position, End: first.Position, Independent: first.Key(), Init: c.init, ordinal: c.publication.Ordinal, number: number,
+		Start: first.Position, End: first.Position, Independent: first.Key(), Init: c.init, AfterPause: c.afterPause && c.segment == nil, ordinal: c.publication.Ordinal, number: number,
 	}
 	if listed {
 		c.opened(c.segment)
@@ -106,6 +100,9 @@ func (c *cutter) closePart(end media.Position, cutShort bool) {
 	first, name := c.pending[0], c.nextPartName()
 	if cutShort {
 		name = fmt.Sprintf(partPrefix+"%s-%d-first%d.m4s", c.prefix, first.Position, len(c.pending))
+	}
+	for _, sample := range c.pending {
+		c.segment.Frames = append(c.segment.Frames, Frame{sample.Position, sample.Key()})
 	}
 	c.segment.parts = append(c.segment.parts, part{name, end - first.Position, first.Key(), c.segment.Init.Fragment(c.pending, end)})
 	c.segment.End, c.segment.Idle, c.pending = end, max(end-c.pending[len(c.pending)-1].End(), 0), nil

@@ -7,8 +7,6 @@
 package hls
 
 import (
-	"regexp"
-	"strconv"
 	"strings"
 
 	"spillway.example/spillway/internal/media"
@@ -74,10 +72,12 @@ type Segment struct {
 	Data        []byte     // nil until it is closed
 	// Idle is how much longer than usual its last sample lasts, because the next one came late.
 	Idle media.Position
-	// Paused says that its layer stood still for that time, and that another layer has more of its pictures.
-	Paused bool
-	// Resumes is where its pictures go on after a pause, if that is not at its start. A recording divides it there.
-	Resumes media.Position
+	// AfterPause says that it begins a run, and that only its sender's own pause lies before it.
+	AfterPause bool
+	// Frames describes its samples.
+	Frames []Frame
+	// Settled, unless it is zero, is a position before which no later segment of its publication has new frames. See Stream.Settle.
+	Settled media.Position
 	// Ahead is how far its positions lie ahead of the time of day. It is zero while they are about right.
 	Ahead media.Position
 
@@ -85,6 +85,12 @@ type Segment struct {
 	number   int64 // its media sequence number
 	parts    []part
 	cutShort bool // its run ended, so another packager may have more of its last part
+}
+
+// Frame is a sample without its bytes.
+type Frame struct {
+	Position media.Position
+	Key      bool
 }
 
 func (s *Segment) isGap() bool { return s.Init == nil }
@@ -105,18 +111,6 @@ func IsPart(name string) bool { return strings.HasPrefix(name, partPrefix) }
 
 // IsCutShort reports whether a segment's name says that its run ended in it.
 func IsCutShort(name string) bool { return strings.Contains(name, "-first") }
-
-var numbered = regexp.MustCompile(`-(\d{1,12})(-first\d+)?\.m4s$`)
-
-// BeginsBefore reports whether a segment's name shows that it begins before a position.
-func BeginsBefore(name string, position media.Position) bool {
-	fields := numbered.FindStringSubmatch(name)
-	if fields == nil {
-		return false
-	}
-	number, _ := strconv.ParseInt(fields[1], 10, 64) // the pattern allows only numbers that fit
-	return number < slotOf(position)
-}
 
 // part is a piece of a segment that can be fetched before the segment is closed.
 type part struct {

@@ -35,6 +35,7 @@ type Stream struct {
 	Lost func(why error)
 
 	tracks       [Renditions]track
+	settling     settling
 	publication  media.Publication
 	lag          time.Duration        // as the latest frame states it
 	source       string               // the publication's name, as file names have it
@@ -54,8 +55,7 @@ type Stream struct {
 func NewStream(closed func(*Segment)) *Stream {
 	s := &Stream{Lost: func(error) {}, heardAt: map[string]mono.Time{}}
 	stamp := func(segment *Segment) {
-		segment.Ahead = media.Position(s.ahead.Milliseconds()) * (media.Second / 1000)
-		segment.Paused = s.hasPausedIn(segment)
+		segment.Ahead = s.Ahead()
 		closed(segment)
 	}
 	for r := range Renditions {
@@ -129,6 +129,11 @@ func (s *Stream) NoteTime(position media.Position, at time.Time) {
 	}
 }
 
+// Ahead returns how far the timeline is ahead of the time of day, as in Segment.
+func (s *Stream) Ahead() media.Position {
+	return media.Position(s.ahead.Milliseconds()) * (media.Second / 1000)
+}
+
 // SecondsAhead returns how far the timeline is ahead of the time of day. It is zero while the two are close.
 func (s *Stream) SecondsAhead() int { return int(s.ahead.Round(time.Second) / time.Second) }
 
@@ -160,11 +165,6 @@ func (s *Stream) finishTracks() {
 	for r := range s.tracks {
 		s.tracks[r].finish()
 	}
-}
-
-// FirstPicture returns the latest publication, and the position of its first picture. That is zero if it has had none.
-func (s *Stream) FirstPicture() (media.PublicationName, media.Position) {
-	return s.publication.Name, s.firstPicture
 }
 
 // Live reports whether the stream has a sender.

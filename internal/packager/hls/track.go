@@ -30,8 +30,6 @@ type track struct {
 	quietTo media.Position // of the last sample of its latest silence
 	runFrom media.Position // of its latest run's first sample
 	keyAt   media.Position // of its latest keyframe
-	// interval is the time between its last two samples. It has not stood still since steadyFrom.
-	interval, steadyFrom media.Position
 	// skippedTo is the position of the latest frame that it could not take, while it waits for a keyframe. Otherwise it is zero.
 	skippedTo media.Position
 
@@ -45,13 +43,12 @@ func (t *track) add(publication media.Publication, source string, sample cmaf.Sa
 	if afterLoss {
 		t.finish()
 	}
-	t.noteInterval(sample.Position)
 	switch {
 	case t.cutter != nil:
 		t.cutter.add(sample)
 	case t.quiet != nil:
 		t.run(publication, source, sample, t.endQuiet(publication, sample.Position))
-		t.publication = publication.Name
+		t.publication, t.cutter.afterPause = publication.Name, true
 	case sample.Key():
 		// Skipped frames have been counted, and so has what AAC lacks. A stream that was fetched again may overlap what it had.
 		if t.publication == publication.Name && t.skippedTo == 0 && t.rendition != AAC && sample.Position > t.newest {

@@ -136,8 +136,8 @@ func Samples(t testing.TB, data []byte) (samples []*fmp4.Sample) {
 // Decoder holds a sequence of the lab's pictures to P1 and P2: each is whole, later than the one before, and a keyframe or that one's successor.
 type Decoder struct{ Frames []synth.Truth }
 
-// Play takes a segment or a part of video.
-func (d *Decoder) Play(t testing.TB, data []byte) {
+// Pictures returns those of a segment or a part of video, each of which must be whole.
+func Pictures(t testing.TB, data []byte) (pictures []synth.Truth) {
 	t.Helper()
 	for _, sample := range Samples(t, data) {
 		var units h264.AVCC
@@ -152,6 +152,15 @@ func (d *Decoder) Play(t testing.TB, data []byte) {
 		if err != nil || truth.Key == sample.IsNonSyncSample {
 			t.Fatalf("frame %+v is damaged, or marked wrongly: %v", truth, err)
 		}
+		pictures = append(pictures, truth)
+	}
+	return pictures
+}
+
+// Play takes a segment or a part of video.
+func (d *Decoder) Play(t testing.TB, data []byte) {
+	t.Helper()
+	for _, truth := range Pictures(t, data) {
 		if n := len(d.Frames); n == 0 && !truth.Key || n > 0 && (truth.Frame <= d.Frames[n-1].Frame || !truth.Key && truth.Reference != d.Frames[n-1].Frame) {
 			t.Fatalf("frame %+v came after %+v", truth, d.Frames[max(n-1, 0):])
 		}

@@ -51,6 +51,20 @@ func decodedPictures(t *testing.T, recording *Recording) int {
 	return len(decoder.Frames)
 }
 
+// picturesInRuns is decodedPictures where pictures were delayed. They keep their numbers, so only those of one group are in order.
+func picturesInRuns(t *testing.T, recording *Recording) (count int) {
+	t.Helper()
+	var run hlstest.Decoder
+	for s, data := range exportedVideo(recording) {
+		if s.independent {
+			run = hlstest.Decoder{}
+		}
+		run.Play(t, data)
+		count += len(hlstest.Samples(t, data))
+	}
+	return count
+}
+
 func exportedVideo(recording *Recording) iter.Seq2[stored, []byte] {
 	tracks, segments, err := recording.layOut(hls.Opus)
 	testkit.Must(0, err)
@@ -67,9 +81,9 @@ func exportedVideo(recording *Recording) iter.Seq2[stored, []byte] {
 func picturesInReplay(t *testing.T, dir string, recording *Recording) int {
 	t.Helper()
 	var decoder hlstest.Decoder
-	for _, entry := range recording.Playlist(0, true).Entries {
+	for _, entry := range recording.Playlist(0, true, false).Entries {
 		if made := madeName.FindStringSubmatch(entry.Name); entry.Name != "" && (made == nil || made[1] != stillKind) {
-			decoder.Play(t, testkit.Must(ReadFile(dir, game, entry.Name)))
+			decoder.Play(t, testkit.Must(fetch(dir, entry.Name)))
 		}
 	}
 	return len(decoder.Frames)
@@ -82,7 +96,7 @@ func TestRetentionLeavesSymbolicLinksToFolders(t *testing.T) {
 		testkit.Must(0, os.MkdirAll(filepath.Dir(link), 0o750))
 		testkit.Must(0, os.Symlink(t.TempDir(), link))
 		record(t, dir, segmentsOf(1, 2*time.Second, 0, 6))
-		testkit.Must(0, testkit.Must(openFolder(dir, game, noSync)).expire(time.Now().Add(time.Hour), true))
+		testkit.Must(0, testkit.Must(openFolder(dir, game, noSync)).expire(time.Now().Add(time.Hour)))
 		if _, err := os.Stat(link); err != nil || !testkit.Must(Read(dir, game)).Empty() {
 			t.Errorf("the link %s has gone, or the recording has not: %v", linked, err)
 		}
@@ -120,7 +134,7 @@ func restartAt(t *testing.T, stop media.Position, frames []*media.Frame) {
 	record(t, dir, packaged(slices.DeleteFunc(slices.Clone(frames), func(f *media.Frame) bool { return f.Position >= stop })))
 	record(t, dir, truth)
 	for track, got := range exportedFrames(t, testkit.Must(Read(dir, game))) {
-		want := slices.DeleteFunc(framesOf(t, truth, []hls.Rendition{0, hls.Opus}[track]), func(frame []byte) bool { return bytes.Equal(frame, cmaf.OpusSilence) })
+		want := slices.DeleteFunc(framesOf(t, live(frames), []hls.Rendition{0, hls.Opus}[track]), func(frame []byte) bool { return bytes.Equal(frame, cmaf.OpusSilence) })
 		if !slices.EqualFunc(got, want, bytes.Equal) {
 			t.Errorf("after a stop at %v, track %d has %d frames of %d", (stop - noon).Duration(), track, len(got), len(want))
 		}
@@ -134,11 +148,8 @@ func TestAnExportFromAfterALongBreakBeginsAtTheKeyframeBeforeIt(t *testing.T) {
 	}
 	for _, at := range []float64{14, 23} {
 		from := hls.Time(afterNoon(at))
-		if got := decodedPictures(t, whole.Between(whole.KeyframeBefore(from), time.Time{})); got != 140 {
+		if got := decodedPictures(t, whole.Between(from, time.Time{})); got != 140 {
 			t.Errorf("the export from %v s has %d pictures", at, got)
-		}
-		if got := decodedPictures(t, whole.Between(from, time.Time{})); got != 80 {
-			t.Errorf("without the earlier take, the export from %v s has %d pictures", at, got)
 		}
 	}
 }
@@ -166,16 +177,7 @@ func TestAnExportHasEveryDecodablePictureHoweverLayersCrossALongBreak(t *testing
 				last, other = low, top
 			}
 			want := int(math.Round(10 * (last.from + 32 - min(last.until, other.until+1.95-math.Mod(other.from, 2)))))
-			var run hlstest.Decoder // pictures keep their numbers when they are delayed, so only those of one run are in order
-			got := 0
-			for s, data := range exportedVideo(whole) {
-				if s.independent {
-					run = hlstest.Decoder{}
-				}
-				run.Play(t, data)
-				got += len(hlstest.Samples(t, data))
-			}
-			if got != want {
+			if got := picturesInRuns(t, whole); got != want {
 				t.Errorf("with the pauses %v and %v, the export has %d of %d pictures", low, top, got, want)
 			}
 		}
@@ -185,15 +187,12 @@ func TestAnExportHasEveryDecodablePictureHoweverLayersCrossALongBreak(t *testing
 func TestAReplayGoesOnAtTheFirstKeyframeAfterALongBreak(t *testing.T) {
 	before := standingStill(6.35, 14, trackOf(1, 0, 0, 6.5), trackOf(1, media.Audio, 0, 14)) // one picture comes after the break
 	dir, whole := recorded(t, before, trackOf(1, 0, 20.5, 28))
-	if replayed, exported := picturesInReplay(t, dir, whole), decodedPictures(t, whole); replayed != 139 || exported != 140 {
+	if replayed, exported := picturesInReplay(t, dir, whole), decodedPictures(t, whole); replayed != 140 || exported != 140 {
 		t.Errorf("of 140 pictures, the replay has %d and the export %d", replayed, exported)
 	}
 }
 
 func TestAReplayHasThePicturesBetweenALongBreakAndTheNextKeyframe(t *testing.T) {
-	if testkit.ExpectFailure(t, "the replay has 124 of 140 pictures") {
-		return
-	}
 	dir, whole := recorded(t, standingStill(6.35, 14, trackOf(1, 0, 0, 14), trackOf(1, media.Audio, 0, 14)))
 	if got := picturesInReplay(t, dir, whole); got != 140 {
 		t.Errorf("the replay has %d of 140 pictures", got)
@@ -201,9 +200,6 @@ func TestAReplayHasThePicturesBetweenALongBreakAndTheNextKeyframe(t *testing.T) 
 }
 
 func TestALongBreakWithinAGroupTakesNoTimeWithoutAudio(t *testing.T) {
-	if testkit.ExpectFailure(t, "the recording plays for 39s") {
-		return
-	}
 	if _, whole := recorded(t, standingStill(6.35, 25, trackOf(1, 0, 0, 14))); whole.Length() > 15*time.Second {
 		t.Errorf("the recording plays for %v", whole.Length().Round(time.Second))
 	}
@@ -227,24 +223,21 @@ func TestAnExportFillsALayersPauseWithinOneSegment(t *testing.T) {
 }
 
 func TestAnExportFillsALayersPauseThatEndsWithoutAKeyframe(t *testing.T) {
-	if testkit.ExpectFailure(t, "the export has 486 of 500 pictures") {
-		return
-	}
 	_, whole := recorded(t, trackOf(1, 0, 0, 50), standingStill(6.3, 1.4, trackOf(1, 1, 0, 48.6)), trackOf(1, media.Audio, 0, 50))
-	if pictures := decodedPictures(t, whole); pictures != 500 {
+	if pictures := picturesInRuns(t, whole); pictures != 500 {
 		t.Errorf("the export has %d of 500 pictures", pictures)
 	}
 }
 
 func TestALastTakeWithoutVideoShowsNoEarlierPicture(t *testing.T) {
-	if testkit.ExpectFailure(t, "came after") {
-		return
-	}
 	dir, whole := recorded(t, trackOf(1, 0, 0, 7), trackOf(1, media.Audio, 0, 7), trackOf(2, media.Audio, 8, 14))
 	var decoder hlstest.Decoder
-	for _, entry := range whole.Playlist(0, true).Entries {
-		if decoder.Play(t, testkit.Must(ReadFile(dir, game, entry.Name))); entry.Discontinuity {
-			break
+	for _, entry := range whole.Playlist(0, true, false).Entries {
+		data := testkit.Must(fetch(dir, entry.Name))
+		if entry.Start < afterNoon(7.5) {
+			decoder.Play(t, data)
+		} else if samples := hlstest.Samples(t, data); len(samples) != 1 || !bytes.Equal(samples[0].Payload, cmaf.Blank.Data) {
+			t.Errorf("%s is not blank", entry.Name)
 		}
 	}
 }
@@ -254,9 +247,6 @@ func TestAGrowingReplayChangesNoEntryIfTheSoundStopsInItsFirstSegment(t *testing
 }
 
 func TestAGrowingReplayChangesNoEntryIfTheFirstOfTwoLayersPausesAtOnce(t *testing.T) {
-	if testkit.ExpectFailure(t, "the listed .* has changed") {
-		return
-	}
 	watchGrow(t, time.Time{}, trackOf(1, 1, 0, 0.5), trackOf(1, 1, 14, 50), trackOf(1, 0, 0.3, 50), trackOf(1, media.Audio, 0.3, 50))
 }
 

@@ -2,91 +2,118 @@ package recording
 
 import (
 	"cmp"
-	"errors"
-	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hls"
 )
 
-// maxAudioPacket is the longest that Opus allows. A longer piece of an audio segment is sure to have a packet.
-const maxAudioPacket = 120 * media.Second / 1000
-
 // Between returns what covers a span of time. All renditions begin at the best layer's keyframe before it. A zero time sets no limit.
 func (r *Recording) Between(from, to time.Time) *Recording {
-	clip := &Recording{folder: r.folder}
-	for _, whole := range r.takes {
-		if kept := whole.between(from, to); kept.end != 0 {
-			clip.takes = append(clip.takes, kept)
-		}
+	clip := *r
+	if clip.from, clip.to = from, to; !from.IsZero() || !to.IsZero() {
+		clip.part = sync.OnceValue(clip.clipScenes)
 	}
-	return clip
+	return &clip
 }
 
-// KeyframeBefore returns a time itself, unless the pictures there depend on those before a long break. Then it returns that of their keyframe.
-// An export can decode across the break, which a replay cannot.
-func (r *Recording) KeyframeBefore(from time.Time) time.Time {
-	i := slices.IndexFunc(r.takes, func(t take) bool { return t.endedAt.After(from) })
-	if i < 0 {
-		return from
-	}
-	pictures := r.takes[i].since(from, r.takes[i].bestPictures())
-	for ; i > 0 && len(pictures) > 0 && !pictures[0].independent; i-- {
-		if earlier := r.takes[i-1].bestPictures(); len(earlier) > 0 {
-			pictures = fromKeyframe(earlier, len(earlier)-1)
-			from = pictures[0].timeOf(pictures[0].start + rounding)
+// IsFinalUntil reports whether a replay that ends at a time has all its entries.
+func (r *Recording) IsFinalUntil(to time.Time) bool {
+	for rendition := range hls.Renditions {
+		entries := r.listing(rendition, false)
+		if n := len(entries) - 1; n < 0 || hls.Time(entries[n].end-entries[n].ahead-maxEntry).Before(to) {
+			return false
 		}
 	}
-	return from
+	return true
 }
 
-// since returns those of some segments of the take that are needed from a time on.
-func (t *take) since(from time.Time, segments []stored) []stored {
-	return fromKeyframe(segments, slices.IndexFunc(segments, func(s stored) bool { return s.timeOf(min(s.end, t.end)).After(from) }))
+func (r *Recording) isAfter(timeOfDay media.Position) bool {
+	return !r.to.IsZero() && !hls.Time(timeOfDay).Before(r.to)
 }
 
-func (t *take) between(from, to time.Time) (kept take) {
-	isAfter := func(s stored) bool { return !to.IsZero() && !s.timeOf(s.start).Before(to) }
-	covering := func(segments []stored) []stored {
-		segments = t.since(from, segments)
-		if after := slices.IndexFunc(segments, isAfter); after >= 0 {
-			return segments[:after]
-		}
-		return segments
+// clipScenes cuts the recording for an export.
+func (r *Recording) clipScenes() []scene {
+	all := r.whole()
+	first := slices.IndexFunc(all, func(s scene) bool { return hls.Time(s.end - s.endAhead).After(r.from) })
+	if first < 0 || r.isAfter(all[first].start-all[first].ahead) {
+		return nil
 	}
-	if !hls.Time(t.start-t.ahead).Before(from) && (to.IsZero() || !to.Before(t.endedAt)) {
-		return *t
-	}
-	leading := covering(t.bestPictures())
-	if len(leading) == 0 {
-		if leading = covering(t.segments[hls.Opus]); len(leading) == 0 {
-			return kept
+	start := all[first].startFor(r.from)
+	// Its first picture may depend on those before a long break.
+	for pictures := all[first].pictures; first > 0 && len(pictures) > 0 && !pictures[0].independent && start <= pictures[0].start; {
+		if first--; len(all[first].pictures) > 0 {
+			pictures = all[first].pictures
+			start = pictures[keyframeOf(pictures, len(pictures)-1)].start
 		}
 	}
-	start, end := media.Position(0), media.Position(math.MaxInt64)
-	if first := leading[0]; hls.Time(t.start - t.ahead).Before(from) {
-		start = first.start - media.Ticks(max(first.timeOf(first.start).Sub(from), 0))
+	scenes := slices.Clone(all[first:])
+	scenes[0].cut(start, never)
+	scenes = slices.DeleteFunc(scenes, func(s scene) bool { return r.isAfter(s.start - s.ahead) })
+	if n := len(scenes) - 1; n >= 0 && r.isAfter(scenes[n].end-scenes[n].endAhead) {
+		scenes[n].cut(0, scenes[n].endFor(r.to))
 	}
-	if last := leading[len(leading)-1]; !to.IsZero() && to.Before(t.endedAt) {
-		end = last.end + media.Ticks(max(to.Sub(last.timeOf(last.end)), 0))
-	}
-	kept.trimmed, kept.startsEarlier = t.trimmed && start == 0, t.startsEarlier
-	for r := range hls.Renditions {
-		if t.listedFrom[r] >= start {
-			kept.listedFrom[r], kept.onlyGaps[r] = t.listedFrom[r], t.onlyGaps[r]
-		}
-		kept.set(r, cutAt(beginAt(t.segments[r], r, start), end))
-	}
-	return kept
+	return scenes
 }
 
-// beginAt returns a copy of a rendition's segments from a position on. Video begins at its next keyframe.
-func beginAt(segments []stored, r hls.Rendition, start media.Position) []stored {
+// leading returns the segments by whose limits the scene is cut.
+func (s *scene) leading() []stored {
+	if len(s.pictures) > 0 {
+		return s.pictures
+	}
+	return s.segments[hls.Opus]
+}
+
+// startFor returns where the scene must begin to have the picture that is on show at a time.
+func (s *scene) startFor(from time.Time) media.Position {
+	if !hls.Time(s.start - s.ahead).Before(from) {
+		return s.start
+	}
+	own := s.leading()
+	next := slices.IndexFunc(own, func(o stored) bool { return o.timeOf(o.start).After(from) })
+	if next < 0 {
+		next = len(own)
+	}
+	if next == 0 || next == len(own) && !own[next-1].timeOf(own[next-1].end).After(from) { // the video has not begun, or has gone for good
+		return s.positionOf(from)
+	}
+	return own[keyframeOf(own, next-1)].start
+}
+
+// endFor returns the end of the segment that holds a time.
+func (s *scene) endFor(to time.Time) media.Position {
+	for _, o := range slices.Backward(s.leading()) {
+		if o.timeOf(o.start).Before(to) {
+			return o.pausesAt() + media.Ticks(max(to.Sub(o.timeOf(o.pausesAt())), 0))
+		}
+	}
+	return s.positionOf(to)
+}
+
+func (s *scene) positionOf(at time.Time) media.Position {
+	return min(s.start+media.Ticks(at.Sub(hls.Time(s.start-s.ahead))), s.end)
+}
+
+// cut leaves the scene only what lies between two positions.
+func (s *scene) cut(start, end media.Position) {
+	if start <= s.start {
+		start = 0
+	}
+	s.start, s.end, s.pictures = max(s.start, start), min(s.end, end), between(s.pictures, start, end)
+	for r, own := range s.segments {
+		s.segments[r] = between(own, start, end)
+	}
+	if own := s.leading(); start != 0 && len(own) > 0 {
+		s.ahead = own[0].ahead
+	}
+}
+
+// between returns a copy of a rendition's segments from one position to another. Video begins at its next keyframe.
+func between(segments []stored, start, end media.Position) []stored {
 	first := slices.IndexFunc(segments, func(s stored) bool {
-		return s.independent && s.start >= start-media.SameInstant || !r.IsVideo() && s.framesEnd() > start+maxAudioPacket
+		return start == 0 || s.independent && s.start >= start-media.SameInstant || !s.rendition.IsVideo() && s.framesEnd() > start+maxAudioPacket
 	})
 	if first < 0 {
 		return nil
@@ -95,14 +122,69 @@ func beginAt(segments []stored, r hls.Rendition, start media.Position) []stored 
 	if s := &segments[0]; s.start < start-media.SameInstant {
 		s.start, s.made = start, cutKind
 	}
-	return segments
+	return cutPictures(segments, end)
 }
 
-// cut returns a segment with those frames of another that begin between two positions.
-func cut(init *cmaf.Init, segment []byte, start, end media.Position) ([]byte, error) {
-	samples, err := init.Samples(segment, start-rounding, end-media.SameInstant+rounding)
-	if len(samples) == 0 {
-		return nil, cmp.Or(err, errors.New("it has no frame where its playlist says"))
+// clipListing cuts a rendition's replay, and returns how many entries it has left out at the start.
+// The top layer's entries set the limits. They are final, so the clip only grows too.
+func (r *Recording) clipListing(all []listed, rendition hls.Rendition, ended bool) (entries []listed, skipped int) {
+	if r.from.IsZero() && r.to.IsZero() {
+		return all, 0
 	}
-	return init.Fit(samples, start, end), nil
+	leading := r.listing(media.MaxLayers-1, ended)
+	first := slices.IndexFunc(leading, func(e listed) bool { return hls.Time(e.end - e.ahead).After(r.from) })
+	if first < 0 {
+		return nil, 0
+	}
+	for first > 0 && !leading[first].independent {
+		first--
+	}
+	start, end := leading[first], leading[len(leading)-1]
+	if after := slices.IndexFunc(leading[first:], func(e listed) bool { return r.isAfter(e.start - e.ahead) }); after == 0 {
+		return nil, 0
+	} else if after > 0 {
+		end = leading[first+after-1]
+	} else if ended {
+		end.span++
+	}
+	if beyond := slices.IndexFunc(all, func(e listed) bool {
+		return e.span > end.span || e.span == end.span && e.start >= end.end-maxAudioPacket
+	}); beyond >= 0 && !r.to.IsZero() {
+		all = all[:beyond]
+	}
+	skipped = slices.IndexFunc(all, func(e listed) bool {
+		return e.span > start.span || e.span == start.span && e.end > start.start+maxAudioPacket
+	})
+	if skipped < 0 {
+		return nil, 0
+	}
+	entries = slices.Clone(all[skipped:])
+	for i := 0; i < len(entries) && entries[i].span == start.span && start.timeOf(start.start).Before(r.from.Add(time.Millisecond)); i++ {
+		entries[i].dated = start.ahead
+	}
+	if e := &entries[0]; !rendition.IsVideo() || e.made == stillKind {
+		if e.span == start.span && e.start < start.start-media.SameInstant {
+			e.start, e.made = start.start, cmp.Or(e.made, cutKind)
+		}
+		return entries, skipped
+	}
+	// Another layer's keyframes may lie elsewhere.
+	key := slices.IndexFunc(entries, func(e listed) bool {
+		return e.span > start.span || e.independent && e.start >= start.start-media.SameInstant
+	})
+	if key < 0 && !ended {
+		return nil, 0
+	} else if key < 0 {
+		key = len(entries)
+	}
+	if key > 0 && key < len(entries) && entries[key].span == start.span && entries[key].end-start.start <= maxEntry {
+		entries[key].start, entries[key].made = start.start, cmp.Or(entries[key].made, cutKind)
+		return entries[key:], skipped + key
+	}
+	for i := range key {
+		e, blank := &entries[i], stillOf(nil)
+		blank.start, blank.end = max(e.start, start.start), e.end
+		e.stored = blank
+	}
+	return entries, skipped
 }

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"syscall"
@@ -13,6 +14,8 @@ import (
 
 // lockName is a file that no broadcast's folder can be called.
 const lockName = ".lock"
+
+var urlScheme = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://`)
 
 // directory is a recorder's claim to the directory of its recordings. It is safe for concurrent use.
 type directory struct {
@@ -23,6 +26,14 @@ type directory struct {
 	lock *os.File    // nil until it has been claimed
 	held fs.FileInfo // of the lock
 	disk fs.FileInfo // of the lock, or before that of the directory as it was first seen
+}
+
+// CheckDirectory refuses a URL, which would otherwise be taken for the name of a local folder.
+func CheckDirectory(dir string) error {
+	if scheme := urlScheme.FindString(dir); scheme != "" {
+		return fmt.Errorf("--record takes a local directory, and not a URL such as %s...: mount the store, or copy the recordings there afterwards", scheme)
+	}
+	return nil
 }
 
 // claim makes sure that the path leads to a directory whose lock the recorder holds. Nothing may be written unless it succeeds.

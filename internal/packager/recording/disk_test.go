@@ -75,10 +75,21 @@ func (r *rig) listed() map[string]bool { return testkit.Must(Read(r.disk, game))
 
 // copyFiles writes over the files that are there already, as cp does.
 func copyFiles(from, to string) {
-	testkit.Must(0, os.MkdirAll(to, 0o750))
-	for _, file := range testkit.Must(os.ReadDir(from)) {
-		testkit.Must(0, os.WriteFile(filepath.Join(to, file.Name()), testkit.Must(os.ReadFile(filepath.Join(from, file.Name()))), 0o600))
+	for _, name := range filesIn(from) {
+		testkit.Must(0, os.MkdirAll(filepath.Dir(filepath.Join(to, name)), 0o750))
+		testkit.Must(0, os.WriteFile(filepath.Join(to, name), testkit.Must(os.ReadFile(filepath.Join(from, name))), 0o600))
 	}
+}
+
+// filesIn lists the files in a folder, and in those below it.
+func filesIn(folder string) (names []string) {
+	_ = fs.WalkDir(os.DirFS(folder), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			names = append(names, name)
+		}
+		return nil
+	})
+	return names
 }
 
 // The faults that a disk has while some segments come. Those before swapped may cost nothing.
@@ -252,16 +263,16 @@ func TestWhatIsRecordedAfterASlowRemovalIsWhole(t *testing.T) {
 			next += count
 		}
 		store(8)
-		files := testkit.Must(os.ReadDir(f.path))
+		files := filesIn(f.path)
 		for _, i := range random.Perm(len(files)) {
-			if err := os.Remove(filepath.Join(f.path, files[i].Name())); err != nil {
+			if err := os.Remove(filepath.Join(f.path, files[i])); err != nil {
 				t.Fatal(err)
 			}
 			store(random.IntN(3))
 		}
 		after := truth[next : next+8]
 		store(len(after))
-		rest, _ := testkit.Must(Read(dir, game)).OnDisk()
+		rest := testkit.Must(Read(dir, game))
 		if err := rest.Export(t.Context(), io.Discard, hls.Opus); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}

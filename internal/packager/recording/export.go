@@ -1,18 +1,15 @@
 package recording
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"spillway.example/spillway/internal/media"
@@ -30,6 +27,9 @@ type exported struct {
 // Export writes the recording as one fragmented MP4, with the best video layer that has each picture and the given audio rendition.
 // No frame is changed. The time between takes is left out. Silence fills the holes in the audio, which players would otherwise close up.
 func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Rendition) error {
+	if err := r.checkFiles(); err != nil {
+		return err
+	}
 	tracks, segments, err := r.layOut(audio)
 	if err != nil {
 		return err
@@ -58,7 +58,7 @@ func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Renditi
 
 func (r *Recording) readSegment(track *cmaf.Init, s stored) ([]byte, error) {
 	if s.made == silenceKind {
-		return makeSegment(s.made, s.start, s.end, r.folder, s.name)
+		return silence(track, s.start, s.end), nil
 	}
 	path := filepath.Join(r.folder, s.name)
 	data, err := os.ReadFile(path)
@@ -78,83 +78,45 @@ func (r *Recording) readSegment(track *cmaf.Init, s stored) ([]byte, error) {
 	return data, nil
 }
 
-// CheckPlaylists returns an error if the folder's index names a playlist that is missing.
-func (r *Recording) CheckPlaylists() error {
-	index, err := os.ReadFile(filepath.Join(r.folder, indexName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for rendition := range hls.Renditions {
-		if name := rendition.Playlist(); bytes.Contains(index, []byte(name)) && isAbsent(r.folder, name) {
-			return fmt.Errorf("%s is missing: restore it, or remove %s there to export the rest", filepath.Join(r.folder, name), indexName)
-		}
-	}
-	return err
-}
-
-// OnDisk leaves out the segments whose files a copy of a live recording lacks, and those that depend on them. It returns the paths of all these.
+// checkFiles returns an error for a file that is missing in the middle of a rendition.
 //
-// Such a copy's playlists may be newer than its list of files, and retention may have deleted files before they were copied.
-// A file that is missing anywhere else is damage, and stays in the recording for Export to report.
-func (r *Recording) OnDisk() (rest *Recording, missing []string) {
-	absent := func(name string) bool { return isAbsent(r.folder, name) }
-	var kept [hls.Renditions][]stored
-	for rendition, playlist := range r.playlists {
-		segments := playlist.segments
-		gone := make([]bool, len(segments))
-		live, expiring := !playlist.ended, playlist.expired.segments > 0
-		mayLack := len(segments) // at the end, and where a packager has gone on from such a copy
-		for i, s := range slices.Backward(segments) {
-			if gone[i] = r.absent[s.name] && (live || mayLack > 0); !gone[i] {
-				mayLack = 0
-			}
-			mayLack = max(mayLack-1, s.lacked)
-		}
-		if !live && !slices.Contains(gone, false) {
-			kept[rendition] = segments
-			continue
-		}
-		for i, s := range segments {
-			// Files are copied in any order, so a copy may have some that expired, and lack later ones. The last initialisation section never expires.
-			atStart := len(kept[rendition]) == 0
-			hasExpired := (atStart && (live || expiring) || live && expiring) && absent(s.name) ||
-				live && expiring && s.init != segments[len(segments)-1].init && absent(s.init)
-			if gone[i] = gone[i] || hasExpired || i > 0 && gone[i-1] && !s.independent; gone[i] {
-				missing = append(missing, filepath.Join(r.folder, s.name))
-			} else {
-				kept[rendition] = append(kept[rendition], s)
+// A copy of a live recording may lack files at either end, since retention and the packager go on while it is made.
+// If a packager has gone on from such a copy, it has stored a hole for them.
+func (r *Recording) checkFiles() error {
+	for rendition := range hls.Renditions {
+		var missing string
+		begun := false
+		for i := range r.takes {
+			t := &r.takes[i]
+			for _, s := range t.segments[rendition] {
+				switch expiring := r.expiry.Sweep > 0 && !r.takes[len(r.takes)-1].ended(); {
+				case s.start < r.expiry.Takes[t.publication].Kept[rendition]:
+				case !r.absent[s.name] && missing != "":
+					return fmt.Errorf("%s is missing", filepath.Join(r.folder, missing))
+				case !r.absent[s.name]:
+					begun = true
+				case begun && !expiring && !t.explains(s) && s.timeOf(s.end).After(r.from) && !r.isAfter(s.start-s.ahead):
+					missing = cmp.Or(missing, s.name)
+				}
 			}
 		}
 	}
-	return &Recording{folder: r.folder, takes: takesOf(kept)}, missing
+	return nil
 }
 
 // layOut returns the file's tracks, and its segments in the order of their times.
 func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments []exported, err error) {
-	var last stored // of the video so far
-	picks := []func(take) []stored{func(t take) []stored {
-		for layer, segments := range t.segments[:media.MaxLayers] {
-			t.segments[layer] = decodableAfter(last, segments)
-		}
-		pictures := t.bestPictures()
-		if len(pictures) > 0 {
-			last = pictures[len(pictures)-1]
-		}
-		return cutAt(slices.Clone(pictures), t.end)
-	}}
+	picks := []func(scene) []stored{scene.heldPictures}
 	if r.Has(audio) {
-		picks = append(picks, func(t take) []stored {
-			t.trimmed, t.listedFrom[audio] = false, 0 // a file has no numbers to keep
-			return t.sound(audio, false)
-		})
+		picks = append(picks, func(p scene) []stored { return sound(audio, p.segments[audio], p.start, p.end) })
 	}
 	for _, pick := range picks {
 		first, elapsed := len(segments), media.Position(0)
-		for _, t := range r.takes {
-			for _, s := range pick(t) {
-				segments = append(segments, exported{s, len(tracks), elapsed + s.start - t.start})
+		for _, p := range r.part() {
+			for _, s := range pick(p) {
+				segments = append(segments, exported{s, len(tracks), max(elapsed+s.start-p.start, 0)})
 			}
-			elapsed += t.end - t.start
+			elapsed += p.end - p.start
 		}
 		// Programs take the header's picture size for that of the whole file.
 		var largest *cmaf.Init
@@ -189,27 +151,31 @@ func (r *Recording) checkInit(name string) error {
 	return err
 }
 
-// decodableAfter leaves out a layer's pictures before its first keyframe in a take, unless the last segment before the break has their references.
-func decodableAfter(last stored, pictures []stored) []stored {
-	layer, _, _ := strings.Cut(last.name, "-")
-	if len(pictures) > 0 && pictures[0].follows(last) && strings.HasPrefix(pictures[0].name, layer) {
-		return pictures
+// heldPictures returns the scene's video, in which each picture lasts until the next, and none beyond the scene.
+func (p scene) heldPictures() []stored {
+	pictures := slices.Clone(p.pictures)
+	for i, s := range pictures {
+		end := min(s.end, p.end)
+		if i+1 < len(pictures) {
+			end = pictures[i+1].start
+		}
+		if end != s.end {
+			pictures[i] = s.cutAt(end)
+		}
 	}
-	return fromFirstKeyframe(pictures)
+	return pictures
 }
 
 // MissingAAC returns by how much the stored AAC is shorter than the Opus.
 func (r *Recording) MissingAAC() time.Duration {
-	length := func(rendition hls.Rendition) (sum media.Position) {
-		for _, s := range r.segments(rendition) {
-			sum += s.framesEnd() - s.start
+	var missing media.Position
+	for _, p := range r.part() {
+		for _, s := range p.segments[hls.Opus] {
+			missing += s.framesEnd() - s.start
 		}
-		return sum
+		for _, s := range p.segments[hls.AAC] {
+			missing -= s.framesEnd() - s.start
+		}
 	}
-	return max(length(hls.Opus)-length(hls.AAC), 0).Duration()
-}
-
-// Has reports whether any of the recording is stored in a rendition.
-func (r *Recording) Has(rendition hls.Rendition) bool {
-	return slices.ContainsFunc(r.takes, func(t take) bool { return len(t.segments[rendition]) > 0 })
+	return max(missing, 0).Duration()
 }

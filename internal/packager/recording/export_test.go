@@ -55,26 +55,6 @@ func framesOf(t *testing.T, segments []*hls.Segment, r hls.Rendition) (frames []
 	return frames
 }
 
-// That release's packager wrote the folder. It must never be changed.
-func TestARecordingOfRelease070OpensWholeAndCanBeAddedTo(t *testing.T) {
-	dir, added := t.TempDir(), segmentsOf(1, 2*time.Second, 0, 6)
-	copyFiles(folderOf("testdata/release-0.7.0", game), folderOf(dir, game))
-	var all []*hls.Segment
-	for r := range hls.Renditions {
-		for _, path := range testkit.Must(filepath.Glob(filepath.Join(folderOf(dir, game), r.String()+"-*"))) {
-			all = append(all, &hls.Segment{Rendition: r, Data: testkit.Must(os.ReadFile(path))})
-		}
-	}
-	for _, more := range [][]*hls.Segment{nil, added} {
-		record(t, dir, more)
-		for track, got := range exportedFrames(t, testkit.Must(Read(dir, game))) {
-			if want := framesOf(t, slices.Concat(all, more), []hls.Rendition{0, hls.Opus}[track]); len(got) < 40 || !slices.EqualFunc(got, want, bytes.Equal) {
-				t.Errorf("with %d more segments, track %d has %d frames of %d", len(more), track, len(got), len(want))
-			}
-		}
-	}
-}
-
 func TestAnExportTakesEachPictureFromTheBestLayerThatHasIt(t *testing.T) {
 	const rate = 25
 	for name, top := range map[string][][2]media.Position{ // the pictures that the top layer has, of 500
@@ -127,7 +107,7 @@ func TestAClipIsChosenByTheClockAfterASenderThatWasTooFast(t *testing.T) {
 	stream.End(mono.Start)
 	record(t, dir, segments)
 	clip := testkit.Must(Read(dir, game)).Between(at(33), at(39))
-	if video := clip.segments(0); len(video) != 3 || video[0].start != noon+114*media.Second || !hls.Time(clip.Playlist(0, true).Entries[0].Start).Equal(at(33)) {
+	if video := clip.part()[0].pictures; len(video) != 3 || video[0].start != noon+114*media.Second || !hls.Time(clip.Playlist(0, true, false).Entries[0].Start).Equal(at(33)) {
 		t.Errorf("the clip has %+v", video)
 	}
 }
@@ -138,12 +118,12 @@ func TestACopyOfALiveFolderIsExportedAsFarAsItsFilesGo(t *testing.T) {
 	for _, s := range truth[9:] { // they came after the folder was listed, and before the playlists were copied
 		testkit.Must(0, os.Remove(filepath.Join(folderOf(dir, game), s.Name)))
 	}
-	copied, missing := testkit.Must(Read(dir, game)).OnDisk()
-	if got := exportedFrames(t, copied)[0]; len(missing) != len(truth[9:]) || !slices.EqualFunc(got, framesOf(t, truth[:9], 0), bytes.Equal) {
+	copied := testkit.Must(Read(dir, game))
+	if got, missing := exportedFrames(t, copied)[0], copied.Holes(); len(missing) != 1 || missing[0].Cause != causeVanished || !missing[0].From.Equal(hls.Time(truth[9].Start)) || !slices.EqualFunc(got, framesOf(t, truth[:9], 0), bytes.Equal) {
 		t.Errorf("the export has %d pictures, and lacks %v", len(got), missing)
 	}
 	testkit.Must(0, os.Remove(filepath.Join(folderOf(dir, game), truth[4].Name)))
-	damaged, _ := testkit.Must(Read(dir, game)).OnDisk()
+	damaged := testkit.Must(Read(dir, game))
 	if err := damaged.Export(t.Context(), new(bytes.Buffer), hls.Opus); err == nil || !strings.Contains(err.Error(), truth[4].Name) {
 		t.Errorf("without a file in the middle, the export says %v", err)
 	}
@@ -155,8 +135,8 @@ func TestZerosAnywhereInAPlaylistAreNoticed(t *testing.T) {
 	whole := testkit.Must(os.ReadFile(filepath.Join(folderOf(dir, game), "video0.m3u8")))
 	for size, end := range map[int]int{64: bytes.LastIndex(whole, []byte(segmentTag)), 512: len(whole) - 1} {
 		for at := 0; at+size <= end; at++ {
-			if p, err := parsePlaylist(slices.Concat(whole[:at], make([]byte, size), whole[at+size:])); err == nil {
-				t.Fatalf("with %d zeros at %d of %d, it is read as %d segments", size, at, len(whole), len(p.segments))
+			if p, err := parsePlaylist(0, slices.Concat(whole[:at], make([]byte, size), whole[at+size:])); err == nil {
+				t.Fatalf("with %d zeros at %d of %d, it is read as %d segments", size, at, len(whole), len(p.entries))
 			}
 		}
 	}
@@ -168,7 +148,7 @@ func TestAReplayOfALayerThatHasStoppedGoesOn(t *testing.T) {
 		s.Rendition, s.Name = 1, strings.Replace(s.Name, "video0", "video1", 1)
 	}
 	record(t, dir, append(top, segmentsOf(1, 2*time.Second, 0, 20)...))
-	if slices.ContainsFunc(testkit.Must(Read(dir, game)).Playlist(1, true).Entries, func(e hls.Entry) bool { return e.Name == "" }) {
+	if slices.ContainsFunc(testkit.Must(Read(dir, game)).Playlist(1, true, false).Entries, func(e hls.Entry) bool { return e.Name == "" }) {
 		t.Error("the playlist has a gap where another layer has pictures")
 	}
 }

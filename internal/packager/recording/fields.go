@@ -33,10 +33,10 @@ func scanBool(f *fieldScanner, start string, flag *bool) {
 	*flag, f.failed = value, err != nil
 }
 
-// scan reads segmentFields and timingFields, and reports whether the former are whole.
-func (s *stored) scan(fields string) (whole bool) {
+// scan reads segmentFields, and reports whether those are whole that release 0.7.0 wrote.
+func (s *plainEntry) scan(fields string) (whole bool) {
 	f := &fieldScanner{rest: fields}
-	scanNumber(f, "take=", &s.take)
+	scanNumber(f, "take=", &s.span)
 	scanNumber(f, "publication=", &s.publication)
 	scanNumber(f, "start=", &s.start)
 	scanNumber(f, "end=", &s.end)
@@ -45,9 +45,8 @@ func (s *stored) scan(fields string) (whole bool) {
 	whole = !f.failed
 	scanNumber(f, "idle=", &s.idle)
 	scanNumber(f, "ahead=", &s.ahead)
-	scanBool(f, "late=", &s.late)
-	scanNumber(f, "lacked=", &s.lacked)
-	f.failed = false // most entries have no lacked
+	f.next("late=")
+	f.next("lacked=")
 	scanNumber(f, "crc32=", &s.checksum)
 	return whole
 }

@@ -1,12 +1,14 @@
 package recording
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,8 +20,11 @@ import (
 // A replay also lists segments that are not stored, and are made when a player asks for them. Their names say how.
 const (
 	cutKind     = "cut"     // a stored segment with other limits
-	stillKind   = "still"   // a stored segment's first picture, at an earlier time
+	stillKind   = "still"   // a stored segment's last picture, with those that it depends on
 	silenceKind = "silence" // of an audio rendition
+
+	// blankName stands for the segment of a still that is black.
+	blankName = "blank.m4s"
 )
 
 var madeName = regexp.MustCompile(`^(cut|still|silence)-(\d{1,18})-(\d{1,18})-(\w.*)$`)
@@ -28,20 +33,33 @@ func nameOfMade(kind string, start, end media.Position, source string) string {
 	return fmt.Sprintf("%s-%d-%d-%s", kind, start, end, source)
 }
 
-// trackOfFile returns an initialisation section with the clock of the rendition that a file's name begins with.
-func trackOfFile(name string) *cmaf.Init {
-	switch {
-	case strings.HasPrefix(name, hls.Opus.String()):
+// renditionOfFile returns the one that a file's name begins with, or hls.Renditions.
+func renditionOfFile(name string) (r hls.Rendition) {
+	for r < hls.Renditions && !strings.HasPrefix(name, r.String()) {
+		r++
+	}
+	return r
+}
+
+// clockOf returns an initialisation section with a rendition's clock.
+func clockOf(r hls.Rendition) *cmaf.Init {
+	switch r {
+	case hls.Opus:
 		return cmaf.OpusInit
-	case strings.HasPrefix(name, hls.AAC.String()):
+	case hls.AAC:
 		return cmaf.AACInit
 	}
 	return cmaf.AnyVideo
 }
 
-// ReadFile returns a segment or an initialisation section that a stream's replay names.
-func ReadFile(dir string, id media.StreamID, name string) ([]byte, error) {
-	for _, init := range []*cmaf.Init{cmaf.OpusInit, cmaf.AACInit} { // silence needs it even when all audio has expired
+// ReadFile returns a segment or an initialisation section that a stream's replay names. It waits for the disk.
+func (r *Recorder) ReadFile(id media.StreamID, name string) ([]byte, error) {
+	return readFile(folderOf(r.dir.path, id), name, func() (*Recording, error) { return r.Read(id) })
+}
+
+// readFile reads the whole recording only for a still.
+func readFile(folder, name string, read func() (*Recording, error)) ([]byte, error) {
+	for _, init := range []*cmaf.Init{cmaf.OpusInit, cmaf.AACInit, cmaf.Blank.Init} { // no file need have them
 		if name == init.Name {
 			return init.Data, nil
 		}
@@ -51,31 +69,79 @@ func ReadFile(dir string, id media.StreamID, name string) ([]byte, error) {
 	}
 	fields := madeName.FindStringSubmatch(name)
 	if fields == nil {
-		return os.ReadFile(filepath.Join(folderOf(dir, id), name))
+		return os.ReadFile(filepath.Join(folder, name))
 	}
-	start, _ := strconv.ParseInt(fields[2], 10, 64) // the pattern allows only numbers that fit
-	end, _ := strconv.ParseInt(fields[3], 10, 64)
-	return makeSegment(fields[1], media.Position(start), media.Position(end), folderOf(dir, id), fields[4])
-}
-
-func makeSegment(kind string, start, end media.Position, folder, source string) ([]byte, error) {
-	track := trackOfFile(source)
-	if kind == silenceKind {
-		if end-start < minSilence || end-start > hls.MaxSegmentLength {
-			return nil, os.ErrNotExist
+	first, _ := strconv.ParseInt(fields[2], 10, 64) // the pattern allows only numbers that fit
+	last, _ := strconv.ParseInt(fields[3], 10, 64)
+	kind, start, end, source := fields[1], media.Position(first), media.Position(last), fields[4]
+	switch {
+	case kind == cutKind:
+		data, err := os.ReadFile(filepath.Join(folder, source))
+		if err != nil {
+			return nil, err
 		}
-		return track.Fragment(track.Silence(start, end), end), nil
+		return cut(clockOf(renditionOfFile(source)), data, start, end)
+	case end-start < minSilence || end-start > maxEntry:
+		return nil, os.ErrNotExist
+	case kind == silenceKind:
+		return silence(clockOf(renditionOfFile(source)), start, end), nil
+	case source == blankName:
+		return cmaf.Still([]cmaf.Sample{cmaf.Blank}, start, end), nil
 	}
-	data, err := os.ReadFile(filepath.Join(folder, source))
+	recording, err := read()
 	if err != nil {
 		return nil, err
 	}
-	if kind == cutKind {
-		return cut(track, data, start, end)
-	}
-	samples, err := track.Samples(data, 0, math.MaxInt64)
+	return recording.still(source, start, end)
+}
+
+func silence(track *cmaf.Init, start, end media.Position) []byte {
+	return track.Fragment(track.Silence(start, end), end)
+}
+
+// cut returns a segment with those frames of another that begin between two positions.
+func cut(init *cmaf.Init, segment []byte, start, end media.Position) ([]byte, error) {
+	samples, err := init.Samples(segment, start-rounding, end-media.SameInstant+rounding)
 	if len(samples) == 0 {
-		return nil, errors.Join(fmt.Errorf("%s has no picture", source), err)
+		return nil, cmp.Or(err, errors.New("it has no frame where its playlist says"))
 	}
-	return track.Fit(samples[:1], start, end), nil
+	return init.Fit(samples, start, end), nil
+}
+
+// still returns a segment that shows another's last picture from one position to another.
+func (r *Recording) still(name string, start, end media.Position) ([]byte, error) {
+	var samples []cmaf.Sample
+	group := r.groupUntil(name)
+	if stillOf(group).name != name {
+		return nil, os.ErrNotExist
+	}
+	for _, s := range group {
+		data, err := os.ReadFile(filepath.Join(r.folder, s.name))
+		if err != nil {
+			return nil, err
+		}
+		more, err := cmaf.AnyVideo.Samples(data, 0, math.MaxInt64)
+		if err != nil {
+			return nil, err
+		}
+		samples = append(samples, more...)
+	}
+	for i, s := range slices.Backward(samples) {
+		if s.Key() {
+			return cmaf.Still(samples[i:], start, end), nil
+		}
+	}
+	return nil, os.ErrNotExist
+}
+
+// groupUntil returns the named segment of video, with those before it on which it depends.
+func (r *Recording) groupUntil(name string) []stored {
+	for i := range r.takes {
+		for _, own := range r.takes[i].segments[:media.MaxLayers] {
+			if last := slices.IndexFunc(own, func(s stored) bool { return s.name == name }); last >= 0 {
+				return own[keyframeOf(own, last) : last+1]
+			}
+		}
+	}
+	return nil
 }

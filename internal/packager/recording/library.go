@@ -32,10 +32,10 @@ func (r *Recorder) readerOf(id media.StreamID) *reader {
 	return shared
 }
 
-// Read returns a stream's recording as it was at one moment, never in the middle of a sweep. It waits for the disk.
+// Read returns a stream's recording as it is at one moment. It waits for the disk.
 func (r *Recorder) Read(id media.StreamID) (*Recording, error) {
 	if folder := folderOf(r.dir.path, id); isAbsent(folder, ".") { // a name that a viewer makes up must cost no memory
-		return &Recording{folder: folder}, r.CheckDisk()
+		return newRecording(folder, new(contents)), r.CheckDisk()
 	}
 	r.mu.Lock()
 	shared := r.readerOf(id)

@@ -20,15 +20,30 @@ import (
 	"spillway.example/spillway/internal/packager/hlstest"
 )
 
-// packaged returns the segments that one run of a packager makes of some frames.
+// packaged returns the segments that one run of a packager gives its recorder of some frames.
 func packaged(frames ...[]*media.Frame) (segments []*hls.Segment) {
-	stream, all := hls.NewStream(func(s *hls.Segment) { segments = append(segments, s) }), slices.Concat(frames...)
-	slices.SortStableFunc(all, func(a, b *media.Frame) int { return int(a.Position - b.Position) })
-	for _, frame := range all {
+	var closed []*hls.Segment
+	stream := hls.NewStream(func(s *hls.Segment) { closed = append(closed, s) })
+	for _, frame := range inOrder(frames) {
+		stream.Add(frame)
+		segments, closed = append(segments, stream.Settle(closed, 0)...), nil
+	}
+	stream.End(mono.Start)
+	return append(segments, closed...)
+}
+
+// live returns the segments that live viewers get, which have each frame once.
+func live(frames ...[]*media.Frame) (segments []*hls.Segment) {
+	stream := hls.NewStream(func(s *hls.Segment) { segments = append(segments, s) })
+	for _, frame := range inOrder(frames) {
 		stream.Add(frame)
 	}
 	stream.End(mono.Start)
 	return segments
+}
+
+func inOrder(tracks [][]*media.Frame) []*media.Frame {
+	return slices.SortedStableFunc(slices.Values(slices.Concat(tracks...)), func(a, b *media.Frame) int { return int(a.Position - b.Position) })
 }
 
 // trackOf returns one track of a publication, between two times after noon in seconds. Each layer is larger than the one below.
@@ -81,9 +96,9 @@ func TestAnExportOfAnEndedRecordingNamesAMissingFile(t *testing.T) {
 			for _, s := range truth[:expired] {
 				testkit.Must(0, os.Chtimes(filepath.Join(f.path, s.Name), time.Time{}, time.Unix(1, 0)))
 			}
-			testkit.Must(0, f.expire(time.Unix(2, 0), true))
+			testkit.Must(0, f.expire(time.Unix(2, 0)))
 			testkit.Must(0, f.remove(name))
-			rest, _ := testkit.Must(Read(dir, game)).OnDisk()
+			rest := testkit.Must(Read(dir, game))
 			if err := rest.Export(t.Context(), io.Discard, hls.Opus); err == nil || !strings.Contains(err.Error(), name) {
 				t.Errorf("without %s, and with %d expired segments, the export says %v", name, expired, err)
 			}
@@ -111,23 +126,23 @@ func TestAClipHasOnlyTheBestLayerThoughAnotherHasOtherKeyframes(t *testing.T) {
 func TestRetentionLeavesAYoungRecordingAloneWhileItIsRestored(t *testing.T) {
 	backup, truth, limit := t.TempDir(), segmentsOf(1, 2*time.Second, 0, 8), hls.Time(noon)
 	record(t, backup, truth)
-	files := testkit.Must(os.ReadDir(folderOf(backup, game)))
+	files := filesIn(folderOf(backup, game))
 	for first := range files {
 		dir := t.TempDir()
 		f := testkit.Must(openFolder(dir, game, noSync))
-		testkit.Must(0, os.MkdirAll(f.path, 0o750))
+		testkit.Must(0, os.MkdirAll(filepath.Join(f.path, takesFolder), 0o750))
 		for _, file := range slices.Concat(files[first:], files[:first]) {
-			path, written := filepath.Join(f.path, file.Name()), limit.Add(time.Second)
-			testkit.Must(0, os.WriteFile(path, testkit.Must(os.ReadFile(filepath.Join(folderOf(backup, game), file.Name()))), 0o600))
+			path, written := filepath.Join(f.path, file), limit.Add(time.Second)
+			testkit.Must(0, os.WriteFile(path, testkit.Must(os.ReadFile(filepath.Join(folderOf(backup, game), file))), 0o600))
 			testkit.Must(0, os.Chtimes(f.path, written, written))
 			if filepath.Ext(path) == ".mp4" {
 				written = limit.Add(-time.Hour)
 			}
 			testkit.Must(0, os.Chtimes(path, written, written))
-			testkit.Must(0, f.expire(limit, true))
+			testkit.Must(0, f.expire(limit))
 		}
 		if left := len(named(t, dir, truth)); left != len(truth) {
-			t.Errorf("if %s comes first, %d of %d segments are left", files[first].Name(), left, len(truth))
+			t.Errorf("if %s comes first, %d of %d segments are left", files[first], left, len(truth))
 		}
 	}
 }
@@ -166,8 +181,11 @@ func TestABackupThatIsCopiedIntoALiveFolderKeepsEveryTakeApartAndInOrder(t *test
 		return slices.Concat(trackOf(ordinal, 0, from, to), trackOf(ordinal, media.Audio, from, to))
 	}
 	backup, old := t.TempDir(), packaged(sender(1, 100, 106), sender(2, 108, 114))
+	for _, s := range old {
+		s.Ahead = 200 * media.Second
+	}
 	record(t, backup, old)
-	files := testkit.Must(os.ReadDir(folderOf(backup, game)))
+	files := filesIn(folderOf(backup, game))
 	for seed := range uint64(24) {
 		random, dir, orderly := rand.New(rand.NewPCG(seed, 0)), t.TempDir(), t.TempDir()
 		ordinal, from := []int64{2, 3, 3}[seed%3], []float64{160, 160, 0}[seed%3] // the same sender, another, and one on an earlier timeline
@@ -182,7 +200,7 @@ func TestABackupThatIsCopiedIntoALiveFolderKeepsEveryTakeApartAndInOrder(t *test
 		store(6)
 		for _, playlists := range []bool{false, true} {
 			for _, i := range random.Perm(len(files)) {
-				if name := files[i].Name(); strings.HasSuffix(name, ".m3u8") == playlists {
+				if name := files[i]; (filepath.Ext(name) != ".m4s" && filepath.Ext(name) != ".mp4") == playlists {
 					testkit.Must(0, os.WriteFile(filepath.Join(f.path, name), testkit.Must(os.ReadFile(filepath.Join(folderOf(backup, game), name))), 0o600))
 					store(random.IntN(3) * int(seed%2))
 				}
@@ -208,7 +226,7 @@ func TestAnEndedRecordingMayLackFilesInItsMiddleOnlyIfItWentOnWithoutThem(t *tes
 		}
 		record(t, dir, segmentsOf(2, 2*time.Second, 12, 20))
 		remove()
-		rest, _ := testkit.Must(Read(dir, game)).OnDisk()
+		rest := testkit.Must(Read(dir, game))
 		if err := rest.Export(t.Context(), io.Discard, hls.Opus); (err == nil) != wentOnWithout {
 			t.Errorf("if it went on without them (%v), the export says %v", wentOnWithout, err)
 		}
@@ -218,7 +236,7 @@ func TestAnEndedRecordingMayLackFilesInItsMiddleOnlyIfItWentOnWithoutThem(t *tes
 // send records all segments of a sender, which then leaves.
 func (r *rig) send(segments []*hls.Segment) {
 	r.add(segments...)
-	r.recorder.End(game)
+	r.recorder.End(game, true)
 	synctest.Wait()
 }
 

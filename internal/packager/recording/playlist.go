@@ -1,186 +1,195 @@
 package recording
 
 import (
-	"cmp"
 	"slices"
+	"sort"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hls"
 )
 
-const (
-	// fillerLength is that of the segments which fill a hole. It is a whole number of both Opus and AAC packets.
-	fillerLength = 192 * media.Second / 100
-	// minSilence is the shortest hole in the audio that is filled: over half a packet.
-	minSilence = 11 * media.Second / 1000
-	// storedWithin is how far the other renditions get before a segment of one that runs is stored.
-	storedWithin = hls.MaxSegmentLength + 2*media.Second
-)
+// A replay only grows. Its entries depend on nothing but the segments that begin before their take's settled position,
+// and on those only up to where no later one can matter. Retention and from= then hide entries, and change none.
 
-// Playlist returns the whole of one rendition, with a discontinuity between takes. Unless the recording has
-// ended, the last take's segments may still come, so nothing is listed in their place until they are overdue.
+// maxStillBytes bounds a still. It is a group of 10 s at 13 Mbit/s.
+const maxStillBytes = 16 << 20
+
+// listed is an entry of a replay.
+type listed struct {
+	stored
+	span  int            // counts all of the recording's, from zero
+	take  *take          // that it belongs to
+	dated media.Position // the ahead by which the playlist dates it. That is the same throughout a span, so that its times run evenly
+}
+
+// numbering is a playlist's media and discontinuity sequence numbers.
+type numbering struct {
+	Entries         int64 `json:"entries"`
+	Discontinuities int64 `json:"discontinuities"`
+}
+
+// Playlist returns one rendition, with a discontinuity at each change of sender and each long break. If it slides, its numbers say how much has gone before.
 //
-// Players need all renditions of a take to begin together, and stop where one has nothing. So silence fills
-// the audio, another layer stands in for one that has stopped, and a take's first picture is shown from its start.
-func (r *Recording) Playlist(rendition hls.Rendition, ended bool) hls.Playlist {
+// Players need all renditions to begin together, and stop where one has nothing. So silence fills
+// the audio, another layer stands in for one that has stopped, and a still picture for all of them.
+func (r *Recording) Playlist(rendition hls.Rendition, ended, slides bool) hls.Playlist {
 	p := hls.Playlist{Ended: ended}
-	if rendition.IsVideo() && !r.hasKeyframe() {
+	if rendition.IsVideo() && !r.hasVideo() {
 		return p
 	}
-	for i, t := range r.takes {
-		if !ended && (i == len(r.takes)-1 && t.end-t.start < storedWithin || t.startsEarlier && r.mayGrow(i, 0)) {
-			break // a segment with an earlier start may still come
-		}
-		segments := r.listing(i, rendition, ended)
-		if len(segments) == 0 && t.needsStills(rendition) && !ended {
-			break // a later take may bring the picture that fills this one
-		}
-		if entries := t.entries(rendition, segments, !ended && r.mayGrow(i, rendition)); len(entries) > 0 {
-			entries[0].Discontinuity = i > 0
-			p.Entries = append(p.Entries, entries...)
+	all := r.listing(rendition, ended)
+	entries, skipped := r.clipListing(all, rendition, ended)
+	if first := r.expiry.Replay[rendition]; slides && len(entries) > 0 {
+		p.Slide(first.Entries+int64(skipped), first.Discontinuities+int64(entries[0].span-all[0].span))
+	} else if slides {
+		p.Slide(first.Entries, first.Discontinuities)
+	}
+	p.Entries = make([]hls.Entry, len(entries))
+	for i, e := range entries {
+		p.Entries[i] = hls.Entry{Name: e.name, Init: e.init, Start: e.start - e.dated, Length: e.end - e.start, Discontinuity: i > 0 && e.span != entries[i-1].span}
+		if e.made != "" && e.name != "" {
+			p.Entries[i].Name = nameOfMade(e.made, e.start, e.end, e.name)
 		}
 	}
 	return p
 }
 
-// Expecting returns the recording for a replay of a publication whose first picture lies at a position, or at zero if it has had none.
-// That picture is stored only once the video has gone on, and may then move the start of all renditions.
-func (r *Recording) Expecting(publication media.PublicationName, firstPicture media.Position) *Recording {
-	i := slices.IndexFunc(r.takes, func(t take) bool { return t.publication == publication })
-	if i < 0 || firstPicture == 0 || firstPicture >= r.takes[i].senderStart() || r.takes[i].trimmed || r.takes[i].picturesEnd() != 0 {
-		return r
-	}
-	expecting := *r
-	expecting.takes = slices.Clone(r.takes)
-	expecting.takes[i].startsEarlier = true
-	return &expecting
-}
-
-// mayGrow reports whether a take of a recording that has not ended can get another segment of a rendition.
-// The sound alone may have begun later takes, and the segment in which the video stopped stays open until that returns or its sender leaves.
-func (r *Recording) mayGrow(index int, rendition hls.Rendition) bool {
-	t := &r.takes[index]
-	return !slices.ContainsFunc(r.takes[index+1:], func(later take) bool {
-		return !rendition.IsVideo() || later.picturesEnd() != 0 || later.publication != t.publication
-	})
-}
-
-// listing returns the segments that a rendition has in one take of a replay.
-func (r *Recording) listing(take int, rendition hls.Rendition, ended bool) []stored {
-	switch t, growing := &r.takes[take], !ended && r.mayGrow(take, rendition); {
-	case !rendition.IsVideo():
-		return t.sound(rendition, growing)
-	case !t.needsStills(rendition):
-		return t.pictures(rendition, growing)
-	}
-	return r.stillsFor(take, rendition, ended)
-}
-
-// entries lists some of the take's segments, with gaps for what they leave out.
-func (t *take) entries(r hls.Rendition, segments []stored, growing bool) (entries []hls.Entry) {
-	entries, reached := make([]hls.Entry, 0, len(segments)), cmp.Or(t.listedFrom[r], t.start)
-	for i, s := range segments {
-		if i > 0 && s.start-reached >= minSilence {
-			entries = append(entries, hls.Gaps(reached, s.start)...)
+// listing returns the entries of a rendition that are final, and have not expired.
+func (r *Recording) listing(rendition hls.Rendition, ended bool) (entries []listed) {
+	number := 0
+	for i := range r.takes {
+		t := &r.takes[i]
+		// A take with only holes does not show that the one before it is over.
+		settled := t.settled
+		if ended || t.ended() || slices.ContainsFunc(r.takes[i+1:], func(later take) bool { return later.last().name != "" }) {
+			settled = never
 		}
-		entry := hls.Gaps(s.start, s.end)[0] // a segment whose sender has paused is listed no longer than a gap may be
-		if entry.Name, entry.Init = s.name, s.init; s.made != "" {
-			entry.Name = nameOfMade(s.made, s.start, s.end, s.name)
+		expired := r.expiry.Takes[t.publication].Listed[rendition]
+		for p, segments := range r.layOutTake(t, rendition, settled) {
+			ahead := p.ahead
+			for _, s := range segments {
+				if s.isFiller() {
+					s.ahead = ahead
+				}
+				if ahead = s.ahead; s.start >= expired {
+					entries = append(entries, listed{s, number, t, p.ahead})
+				}
+			}
+			number++
 		}
-		entries, reached = append(entries, entry), s.start+entry.Length
-	}
-	if !growing && (len(segments) == 0 || t.end-reached >= hls.MaxSegmentLength) {
-		entries = append(entries, hls.Gaps(reached, t.end)...)
-	}
-	for i := range entries {
-		entries[i].Start -= t.ahead
 	}
 	return entries
 }
 
-// sound returns an audio rendition's segments, with silence wherever it has none.
-func (t *take) sound(r hls.Rendition, growing bool) (segments []stored) {
-	silence := stored{name: r.String() + ".m4s", init: trackOfFile(r.String()).Name, made: silenceKind}
-	end := t.end
-	if growing {
-		end = onGrid(t.end - maxHole)
+// layOutTake yields each span of a take, with the final entries that a rendition has in it.
+func (r *Recording) layOutTake(t *take, rendition hls.Rendition, settled media.Position) func(yield func(span, []stored) bool) {
+	var segments [hls.Renditions][]stored
+	for i, own := range t.segments {
+		own = own[:sort.Search(len(own), func(i int) bool { return own[i].start >= settled-rounding })]
+		segments[i] = decodable(own, func(s stored) bool { return s.late || r.absent[s.name] })
 	}
-	segments, reached := slices.Grow(segments, len(t.segments[r])), t.fillFrom(r, t.end)
-	for _, s := range t.segments[r] {
-		if s.start < t.listedFrom[r] {
-			continue
+	own, final := segments[rendition], settled
+	if rendition.IsVideo() {
+		if own = choosePictures(&segments, preferences[rendition], settled); settled != never {
+			final = chosenFinallyUntil(&segments, settled)
 		}
-		if len(segments) == 0 {
-			reached = t.fillFrom(r, s.start)
-		}
-		if s.end-s.framesEnd() > maxAudioPacket { // players do not hold a packet as they do a picture
-			s.end, s.idle, s.made = s.framesEnd(), 0, cutKind
-		}
-		segments, reached = append(append(segments, fillers(silence, reached, s.start)...), s), s.end
 	}
-	if growing && len(segments) > 0 {
-		return segments // the last segment of audio that has stopped is stored only when the sender goes on or leaves
+	return func(yield func(span, []stored) bool) {
+		spans := spansOf(&segments)
+		for i, p := range spans {
+			from, to := p.within(own)
+			start, end, growing := p.start-leadIn(&segments, p), p.end, settled != never && i == len(spans)-1
+			if growing {
+				end += 2 * maxEntry // what is listed must not depend on it
+			}
+			var entries []stored
+			if rendition.IsVideo() {
+				entries = pictures(own[:to], from, start, end)
+			} else {
+				entries = sound(rendition, own[from:to], start, end)
+			}
+			if growing {
+				entries = finalEntries(entries, p, final)
+			}
+			if !yield(p, entries) {
+				return
+			}
+		}
 	}
-	return append(segments, fillers(silence, reached, end)...)
 }
 
-// fillFrom returns from where a rendition is filled whose first segment begins at a position.
-// Retention trims each rendition at its own segments, and nothing may take the numbers of those that it has deleted.
-func (t *take) fillFrom(r hls.Rendition, first media.Position) media.Position {
-	if t.listedFrom[r] != 0 {
-		return t.listedFrom[r]
+// finalEntries returns those entries of a growing span that nothing from a position on can change.
+func finalEntries(entries []stored, p span, final media.Position) []stored {
+	if final <= p.start+maxEntry { // its first picture may yet come, and be shown from its start
+		return nil
 	}
-	if !t.trimmed {
-		return min(t.senderStart(), first)
-	}
-	if start := t.listedStart(); first-start > maxHole {
-		return onGrid(start + fillerLength - 1)
-	}
-	return first
+	changeable := slices.IndexFunc(entries, func(s stored) bool {
+		switch {
+		case s.isFiller(): // the last of them is lengthened to meet what follows
+			return s.end+minPause > min(final-choiceTakes, p.end)
+		case s.rendition.IsVideo() && s.made != "": // a cut where another layer begins is undone if that stops at once
+			return s.end >= min(final, p.end)
+		case s.rendition.IsVideo():
+			return s.end > min(final, p.end+minPause)
+		}
+		return false
+	})
+	return entries[:changeable]
 }
 
-// senderStart returns where the take begins without AAC. That has a frame before the sender's first, and a slow ffmpeg may deliver it at any time.
-func (t *take) senderStart() media.Position {
-	start := t.end
-	for _, segments := range t.segments[:hls.AAC] {
-		if len(segments) > 0 {
-			start = min(start, segments[0].start)
+// leadIn returns by how much a span's replay begins before its frames. A player resets its decoder at
+// a discontinuity, so a picture that depends on those before the break needs a still of them in front of it.
+func leadIn(segments *[hls.Renditions][]stored, p span) media.Position {
+	for _, own := range segments[:media.MaxLayers] {
+		if from, to := p.within(own); from < to && !own[from].independent && own[from].start < p.start+minPause {
+			return minPause
 		}
 	}
-	return min(start, t.start+maxAudioPacket)
+	return 0
 }
 
-// listedStart returns where the take begins without the segments in which a track paused. Those are stored late, and outlive their neighbours.
-func (t *take) listedStart() media.Position {
-	start := t.end
-	for _, segments := range t.segments {
-		if i := slices.IndexFunc(segments, func(s stored) bool { return !s.late && s.end-s.start <= hls.MaxSegmentLength }); i >= 0 {
-			start = min(start, segments[i].start)
+// pictures returns video from one position to another, of a take's segments from an index on.
+// Where they have none, it holds the picture before. Before the take's first picture it is blank.
+func pictures(own []stored, first int, start, end media.Position) []stored {
+	entries := make([]stored, 0, len(own)-first)
+	for i := first; i < len(own); i++ {
+		s := own[i]
+		if gap := s.start - start; gap > 0 && (gap < minPause && i > first || gap >= minPause && i == first && s.independent && s.pausesAt()-start <= maxEntry) {
+			s.start, s.made = start, cutKind
 		}
+		if s.start > start {
+			entries = appendFillers(entries, stillOf(own[:i]), start, s.start, minPause)
+		}
+		next := end
+		if i+1 < len(own) {
+			next = own[i+1].start
+		}
+		// Only a picture after which its layer has stopped is held, since any other segment is listed before the next one is known.
+		held := min(next, own[i].start+maxEntry, s.start+maxEntry+minPause)
+		if s.end-held > minPause || s.end > next && i+1 < len(own) || held > s.end && (s.paused || hls.IsCutShort(s.name)) {
+			s = s.cutAt(max(held, min(s.framesEnd(), next)))
+		}
+		entries, start = append(entries, s), s.end
 	}
-	return start
+	if len(entries) == 0 {
+		end = max(end, start+minPause)
+	}
+	return appendFillers(entries, stillOf(own), start, end, minPause)
 }
 
-func onGrid(position media.Position) media.Position { return position - position%fillerLength }
-
-// fillers returns copies of a segment that cover a stretch. They meet on a fixed grid, so they stay the same as the stretch grows.
-func fillers(filler stored, start, end media.Position) (segments []stored) {
-	for ; end-start >= minSilence; start = filler.end {
-		if filler.start, filler.end = start, onGrid(start+minSilence+fillerLength); end-filler.end < minSilence {
-			filler.end = end
-		}
-		segments = append(segments, filler)
+// stillOf returns a filler that shows the last picture of some segments, or is blank if there are none.
+// If that picture's group is too large to send again and again, the filler is a gap.
+func stillOf(segments []stored) stored {
+	if len(segments) == 0 {
+		return stored{name: blankName, init: cmaf.Blank.Init.Name, made: stillKind, independent: true}
 	}
-	return segments
-}
-
-// withoutBreak ends a last picture that is held through the break after the take. A take that is growing may yet go on after it, so there it waits.
-func (t *take) withoutBreak(segments []stored, growing bool) []stored {
-	if n := len(segments); n > 0 && segments[n-1].end-t.end > maxHole-hls.MaxSegmentLength {
-		if growing {
-			return segments[:n-1]
-		}
-		return cutAt(slices.Clone(segments), segments[n-1].framesEnd())
+	last, bytes := lastOf(segments), 0
+	for _, s := range segments[keyframeOf(segments, len(segments)-1):] {
+		bytes += s.bytes
 	}
-	return segments
+	if bytes > maxStillBytes {
+		return stored{made: stillKind}
+	}
+	return stored{name: last.name, init: last.init, made: stillKind, independent: true}
 }

@@ -24,9 +24,9 @@ import (
 func played(t *testing.T, dir string, recording *Recording, r hls.Rendition) (start media.Position, length time.Duration) {
 	t.Helper()
 	var decoder hlstest.Decoder
-	entries := recording.Playlist(r, true).Entries
+	entries := recording.Playlist(r, true, false).Entries
 	for _, entry := range entries {
-		data, err := ReadFile(dir, game, entry.Name)
+		data, err := fetch(dir, entry.Name)
 		if err != nil {
 			t.Fatalf("%v has nothing after %v: %v", r, (entry.Start - noon).Duration(), err)
 		}
@@ -86,7 +86,7 @@ func TestAGrowingReplayGoesOnWhenALayerStopsAndChangesNoEntry(t *testing.T) {
 			look := func(ended bool) *Recording {
 				recording := testkit.Must(Read(dir, game))
 				for r := range hls.Renditions {
-					now := recording.Playlist(r, ended).Entries
+					now := recording.Playlist(r, ended, false).Entries
 					if n := len(listed[r]); n > len(now) || n > 0 && !reflect.DeepEqual(now[:n], listed[r]) {
 						t.Fatalf("%v has changed from\n%+v\nto\n%+v", r, listed[r][n-1], now[min(n-1, len(now)):])
 					}
@@ -116,11 +116,10 @@ func TestALayerKeepsItsNumbersWhenItsOwnSegmentsHaveExpired(t *testing.T) {
 		testkit.Must(0, os.Chtimes(filepath.Join(f.path, s.Name), time.Time{}, hls.Time(s.End)))
 	}
 	for limit := noon; limit < noon+28*media.Second; limit += media.Second {
-		testkit.Must(0, f.expire(hls.Time(limit), true))
+		testkit.Must(0, f.expire(hls.Time(limit)))
 		for _, r := range []hls.Rendition{1, hls.Opus} {
 			whole := testkit.Must(Read(dir, game))
-			served := whole.Playlist(r, true)
-			served.Slide(whole.NumberingOf(whole, r))
+			served := whole.Playlist(r, true, true)
 			for name, number := range numbersOf(served.Text(ownName)) {
 				if before, known := numbers[name]; known && before != number {
 					t.Fatalf("in %v, %s had the numbers %v, and now has %v", r, name, before, number)
@@ -142,16 +141,16 @@ func expireBySeconds(t *testing.T, tracks ...[]*media.Frame) {
 		}
 	}
 	for limit := noon; limit < noon+45*media.Second; limit += media.Second {
-		testkit.Must(0, f.expire(hls.Time(limit), true))
+		testkit.Must(0, f.expire(hls.Time(limit)))
 		whole := testkit.Must(Read(dir, game))
 		for _, r := range []hls.Rendition{0, 1, hls.Opus} {
-			first, _ := whole.NumberingOf(whole, r)
-			for i, entry := range whole.Playlist(r, true).Entries {
-				number := [2]int{int(r), int(first) + i}
-				if before, known := names[number]; known && before != entry.Name {
-					t.Fatalf("in %v after %v, %s has taken the number of %s", r, (limit - noon).Duration(), entry.Name, before)
+			for name, numbers := range numbersOf(whole.Playlist(r, true, true).Text(ownName)) {
+				number := [2]int{int(r), numbers[0]}
+				if before, known := names[number]; known && before != name {
+					t.Fatalf("in %v after %v, %s has taken the number of %s", r, (limit - noon).Duration(), name, before)
 				}
-				names[number] = entry.Name
+				names[number] = name
+				testkit.Must(readFile(f.path, name, f.reader.read))
 			}
 		}
 	}
@@ -185,7 +184,7 @@ func TestASegmentThatBeginsFirstAndIsStoredLastChangesNoEntry(t *testing.T) {
 		f, listed := testkit.Must(openFolder(dir, game, noSync)), ""
 		for _, s := range slices.Insert(segments, after, &early) {
 			testkit.Must(0, f.store(s))
-			now := string(testkit.Must(Read(dir, game)).Playlist(hls.Opus, false).Text(ownName))
+			now := string(testkit.Must(Read(dir, game)).Playlist(hls.Opus, false, false).Text(ownName))
 			if !strings.HasPrefix(now, listed) {
 				t.Fatalf("%s has changed\n%s\ninto\n%s", s.Name, listed, now)
 			}
@@ -232,9 +231,6 @@ func TestRetentionChangesNoEntryWhereTheLastTakeHasNoVideo(t *testing.T) {
 }
 
 func TestAnotherLayerStandsInForAShortPauseInALongGroup(t *testing.T) {
-	if testkit.ExpectFailure(t, `the layers' replays have \[200 175\] pictures`) {
-		return
-	}
 	layer := func(track media.TrackID, from, to float64) []*media.Frame {
 		return trackWithGroups(5*time.Second, 1, track, from, to)
 	}
@@ -249,8 +245,8 @@ func replayedPictures(t *testing.T, tracks ...[]*media.Frame) (pictures [2]int) 
 	dir := t.TempDir()
 	record(t, dir, packaged(tracks...))
 	for layer := range hls.Rendition(2) {
-		for _, entry := range testkit.Must(Read(dir, game)).Playlist(layer, true).Entries {
-			pictures[layer] += len(hlstest.Samples(t, testkit.Must(ReadFile(dir, game, entry.Name))))
+		for _, entry := range testkit.Must(Read(dir, game)).Playlist(layer, true, false).Entries {
+			pictures[layer] += len(hlstest.Samples(t, testkit.Must(fetch(dir, entry.Name))))
 		}
 	}
 	return pictures
@@ -268,7 +264,7 @@ func TestAGrowingReplayChangesNoEntryWhenTheSoundReturnsBeforeTheVideo(t *testin
 		for _, s := range packaged(frames) {
 			testkit.Must(0, f.store(s))
 			for layer := range listed {
-				now := testkit.Must(Read(dir, game)).Playlist(hls.Rendition(layer), false).Entries
+				now := testkit.Must(Read(dir, game)).Playlist(hls.Rendition(layer), false, false).Entries
 				for i, entry := range listed[layer] {
 					if i >= len(now) || !reflect.DeepEqual(now[i], entry) {
 						t.Errorf("if the layers return at %v, a listed %s of layer %d has changed", layersReturnAt, cmp.Or(entry.Name, "gap"), layer)
@@ -284,15 +280,12 @@ func TestAGrowingReplayChangesNoEntryWhenTheSoundReturnsBeforeTheVideo(t *testin
 }
 
 func TestAGrowingReplayKeepsItsSilenceWhenATakesLastPicturesAreStoredLate(t *testing.T) {
-	if testkit.ExpectFailure(t, "the listed silence-.* has changed") {
-		return
-	}
 	dir := t.TempDir()
 	f := testkit.Must(openFolder(dir, game, noSync))
 	var listed []hls.Entry
 	for _, s := range packaged(trackOf(1, 0, 0, 11), trackOf(1, media.Audio, 0, 9), trackOf(1, media.Audio, 24, 50), trackOf(1, 0, 40, 50)) {
 		testkit.Must(0, f.store(s))
-		now := testkit.Must(Read(dir, game)).Playlist(hls.Opus, false).Entries
+		now := testkit.Must(Read(dir, game)).Playlist(hls.Opus, false, false).Entries
 		for i, entry := range listed {
 			if i >= len(now) || !reflect.DeepEqual(now[i], entry) {
 				t.Fatalf("the listed %s has changed", entry.Name)

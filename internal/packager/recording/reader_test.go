@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -25,8 +24,7 @@ func TestAReplayKeepsItsNumbersAtEveryStepOfASweep(t *testing.T) {
 	f.sync = func(*os.File) error {
 		whole := testkit.Must(f.reader.read())
 		for _, r := range []hls.Rendition{0, 1, hls.Opus} {
-			served := whole.Playlist(r, true)
-			served.Slide(whole.NumberingOf(whole, r))
+			served := whole.Playlist(r, true, true)
 			for name, number := range numbersOf(served.Text(func(name string) string { return r.String() + name })) {
 				if before, known := numbers[name]; known && before != number {
 					t.Fatalf("%s had the numbers %v, and now has %v", name, before, number)
@@ -37,7 +35,7 @@ func TestAReplayKeepsItsNumbersAtEveryStepOfASweep(t *testing.T) {
 		return nil
 	}
 	for limit := noon; limit < noon+80*media.Second; limit += 12 * media.Second {
-		testkit.Must(0, f.expire(hls.Time(limit), true))
+		testkit.Must(0, f.expire(hls.Time(limit)))
 	}
 }
 
@@ -76,8 +74,8 @@ func TestAReplayOfARestoredCopyListsOnlyTheFilesThatItHas(t *testing.T) {
 			testkit.Must(0, f.store(s))
 		}
 		for _, r := range []hls.Rendition{0, hls.Opus} {
-			for _, entry := range testkit.Must(Read(dir, game)).Playlist(r, true).Entries {
-				if _, err := ReadFile(dir, game, entry.Name); entry.Name != "" && err != nil {
+			for _, entry := range testkit.Must(Read(dir, game)).Playlist(r, true, false).Entries {
+				if _, err := fetch(dir, entry.Name); entry.Name != "" && err != nil {
 					t.Error(err)
 				}
 			}
@@ -85,19 +83,23 @@ func TestAReplayOfARestoredCopyListsOnlyTheFilesThatItHas(t *testing.T) {
 		for _, s := range truth[8:12] { // the restore was only slow
 			testkit.Must(0, os.WriteFile(filepath.Join(f.path, s.Name), s.Data, 0o600))
 		}
-		if got := exportedFrames(t, testkit.Must(f.reader.read()))[0]; f.lost != 4 || len(got) != len(framesOf(t, slices.Concat(truth[:12], truth[resumesAt:]), 0)) {
-			t.Errorf("%d segments were counted as lost, and the whole copy has %d pictures", f.lost, len(got))
+		if got := exportedFrames(t, testkit.Must(f.reader.read()))[0]; f.found.vanished != 4 || len(got) != len(framesOf(t, slices.Concat(truth[:12], truth[resumesAt:]), 0)) {
+			t.Errorf("%d segments were counted as lost, and the whole copy has %d pictures", f.found.vanished, len(got))
 		}
 	}
 }
 
-func TestAMissingPlaylistIsNamed(t *testing.T) {
-	dir := t.TempDir()
-	record(t, dir, segmentsOf(1, 2*time.Second, 0, 6))
-	testkit.Must(0, testkit.Must(Read(dir, game)).CheckPlaylists())
-	testkit.Must(0, os.Remove(filepath.Join(folderOf(dir, game), "opus.m3u8")))
-	if err := testkit.Must(Read(dir, game)).CheckPlaylists(); err == nil || !strings.Contains(err.Error(), "opus.m3u8") {
-		t.Errorf("got %v", err)
+func TestAMissingPlaylistCostsNothingAndIsDerivedAgain(t *testing.T) {
+	dir, truth := t.TempDir(), segmentsOf(1, 2*time.Second, 0, 6)
+	record(t, dir, truth)
+	path := filepath.Join(folderOf(dir, game), "opus.m3u8")
+	before := testkit.Must(os.ReadFile(path))
+	testkit.Must(0, os.Remove(path))
+	if got := len(named(t, dir, truth)); got != len(truth) {
+		t.Errorf("%d of %d segments are left", got, len(truth))
+	}
+	if record(t, dir, nil); string(testkit.Must(os.ReadFile(path))) != string(before) {
+		t.Errorf("the playlist has become\n%s", testkit.Must(os.ReadFile(path)))
 	}
 }
 

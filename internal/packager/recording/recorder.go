@@ -1,12 +1,15 @@
 package recording
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
 	"os"
+	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"spillway.example/spillway/internal/media"
@@ -28,6 +31,10 @@ const (
 	logLossEvery = 10 * time.Second
 	// rememberFor is how long the recent segments of a stream that has ended stay in memory for its next sender.
 	rememberFor = time.Hour
+	// maxLosses bounds the holes of one stream that wait for the disk. Further ones lengthen the last.
+	maxLosses = 100
+	// maxCauseLength keeps a hole's line within maxTornBytes.
+	maxCauseLength = 150
 )
 
 var (
@@ -50,7 +57,8 @@ type Recorder struct {
 	ended            map[media.StreamID]endedStream // those that have no queue
 	readers          map[media.StreamID]sharedReader
 	stats            Stats
-	unclaimed        error // why the directory has not been claimed since the start
+	unclaimed        error     // why the directory has not been claimed since the start
+	since            time.Time // see Since
 	lostAt, loggedAt time.Time
 }
 
@@ -62,25 +70,44 @@ type queue struct {
 	live    bool      // it has had a segment since its last end
 	doneAt  time.Time // of its latest job
 	problem error     // of the latest write
-	folder  folder    // it belongs to the goroutine
+	losses  []loss    // they are stored before the next job, so that a run of lost frames takes one line
+	folder  *folder   // it belongs to the goroutine
 }
 
-// endedStream is what a stream's next queue takes over from its last. A backup may be copied over the playlists in between.
+// endedStream is what a stream's next queue takes over from its last. A backup may be copied into the folder in between.
 type endedStream struct {
-	recent [hls.Renditions][]stored
+	folder *folder
 	at     time.Time
 }
 
-// job is a segment to store. One without a segment marks the end of the stream.
+// job is a segment to store, or else something else to do to the folder.
 type job struct {
 	segment  *hls.Segment
+	do       func(*folder) error
+	ends     bool // the stream has no frames after it, for now
 	queuedAt time.Time
+}
+
+// loss is a hole that has been counted, and waits to be stored.
+type loss struct {
+	hole
+	publication media.PublicationName
+	rendition   hls.Rendition
+}
+
+// Lost names frames that reached the packager, and that no segment will have.
+type Lost struct {
+	Publication media.PublicationName
+	Rendition   hls.Rendition
+	From, To    media.Position
+	Ahead       media.Position // as in hls.Segment
 }
 
 // Stats is what an operator must know of a recorder.
 type Stats struct {
 	Stored, Dropped uint64 // segments
 	LostFrames      uint64 // that never became part of a segment
+	Holes           uint64 // that have been stored with their causes
 	QueuedBytes     int
 	Problem         string // why segments do not reach the disk; empty if they do
 	Loss            string // why a recording has lately lost frames or segments; empty if none has
@@ -90,7 +117,7 @@ type Stats struct {
 func Open(dir string, log *slog.Logger) (*Recorder, error) {
 	r := &Recorder{
 		dir: directory{path: dir, onDiskOf: onDiskOf}, log: log, sync: (*os.File).Sync, limit: maxQueuedBytes,
-		closed: make(chan struct{}), unclaimed: errHung,
+		closed: make(chan struct{}), unclaimed: errHung, since: time.Now(),
 		queues: map[media.StreamID]*queue{}, ended: map[media.StreamID]endedStream{}, readers: map[media.StreamID]sharedReader{},
 	}
 	first := make(chan error, 1)
@@ -98,6 +125,9 @@ func Open(dir string, log *slog.Logger) (*Recorder, error) {
 		err := r.claimAtStart()
 		for first <- err; err != nil && r.pause(); {
 			err = r.claimAtStart()
+		}
+		if err == nil {
+			r.keepStamping()
 		}
 	})
 	err := errHung
@@ -116,10 +146,12 @@ func Open(dir string, log *slog.Logger) (*Recorder, error) {
 }
 
 func (r *Recorder) claimAtStart() error {
-	err := r.dir.claim()
+	err, since := r.dir.claim(), r.dir.readStamp()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.unclaimed = err
+	if r.unclaimed = err; !since.IsZero() && since.Before(r.since) {
+		r.since = since
+	}
 	return err
 }
 
@@ -138,18 +170,51 @@ func (r *Recorder) Add(id media.StreamID, segment *hls.Segment) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stats.QueuedBytes+len(segment.Data) > r.limit {
-		r.countLoss(&r.stats.Dropped, 1, id, errBacklog)
+		r.drop(id, segment, errBacklog)
 		return
 	}
 	r.stats.QueuedBytes += len(segment.Data)
-	r.enqueue(id, segment)
+	r.enqueue(id, job{segment: segment})
 }
 
 // LoseFrame counts a frame that belongs in a stream's recording, and that no segment will have.
-func (r *Recorder) LoseFrame(id media.StreamID, why error) {
+func (r *Recorder) LoseFrame(id media.StreamID, lost Lost, why error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.countLoss(&r.stats.LostFrames, 1, id, why)
+	r.keepLoss(id, lost, why)
+}
+
+// NoteAbsence has a stream's recording compared with what the tree says of the stream. What it lacks is stored as a hole, and counted.
+func (r *Recorder) NoteAbsence(id media.StreamID, absence Absence) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.enqueue(id, job{do: func(f *folder) error { return f.noteAbsence(absence) }})
+}
+
+func (r *Recorder) drop(id media.StreamID, s *hls.Segment, why error) {
+	r.countLoss(&r.stats.Dropped, 1, id, why)
+	r.keepLoss(id, Lost{s.Publication, s.Rendition, s.Start, s.End - s.Idle, s.Ahead}, why)
+}
+
+func (r *Recorder) keepLoss(id media.StreamID, lost Lost, why error) {
+	q, l := r.queueOf(id), loss{hole{causeOf(why), lost.From, lost.To, lost.Ahead}, lost.Publication, lost.Rendition}
+	for i := range q.losses {
+		// While a disk fails for days, the list must not grow for ever.
+		if known := &q.losses[i]; known.publication == l.publication && known.joins(l.hole) || i == maxLosses {
+			known.Start, known.End = min(known.Start, l.Start), max(known.End, l.End)
+			return
+		}
+	}
+	q.losses = append(q.losses, l)
+}
+
+// causeOf leaves out the name of a file, so that one fault gives one hole.
+func causeOf(why error) string {
+	if errno, ok := errors.AsType[syscall.Errno](why); ok {
+		return "the disk failed: " + errno.Error()
+	}
+	return fmt.Sprintf("%.*s", maxCauseLength, why)
 }
 
 // countLoss is how the operator learns of anything that a recording lacks.
@@ -165,28 +230,35 @@ func (r *Recorder) countLoss(counter *uint64, count int, id media.StreamID, why 
 	}
 }
 
-// End marks a stream's stored playlists as ended, until another segment comes.
-func (r *Recorder) End(id media.StreamID) {
+// End says that a stream has no more segments for now, and whether its sender is known to have left.
+func (r *Recorder) End(id media.StreamID, senderLeft bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.queues[id] != nil {
-		r.enqueue(id, nil)
+		r.enqueue(id, job{do: func(f *folder) error { return f.finish(senderLeft) }, ends: true})
 	}
 }
 
-func (r *Recorder) enqueue(id media.StreamID, segment *hls.Segment) {
+func (r *Recorder) enqueue(id media.StreamID, j job) {
 	q := r.activate(id)
-	q.jobs = append(q.jobs, job{segment, time.Now()})
+	j.queuedAt = time.Now()
+	q.jobs = append(q.jobs, j)
+}
+
+func (r *Recorder) queueOf(id media.StreamID) *queue {
+	q := r.queues[id]
+	if q == nil {
+		q = &queue{folder: cmp.Or(r.ended[id].folder, &folder{path: folderOf(r.dir.path, id)}), doneAt: r.ended[id].at}
+		q.folder.sync, q.folder.reader, r.queues[id] = r.sync, r.readerOf(id), q
+		q.folder.reader.recent.Store(new(q.folder.recent))
+		delete(r.ended, id)
+	}
+	return q
 }
 
 // activate returns a stream's queue, whose goroutine will look at it once the caller has released the lock.
 func (r *Recorder) activate(id media.StreamID) *queue {
-	q := r.queues[id]
-	if q == nil {
-		q = &queue{folder: folder{path: folderOf(r.dir.path, id), sync: r.sync, reader: r.readerOf(id)}}
-		r.queues[id], q.folder.recent, q.doneAt = q, r.ended[id].recent, r.ended[id].at
-		delete(r.ended, id)
-	}
+	q := r.queueOf(id)
 	if q.busyAt.IsZero() {
 		q.busyAt = time.Now()
 		r.writers.Go(func() { r.drain(id, q) })
@@ -212,8 +284,8 @@ func (r *Recorder) drain(id media.StreamID, q *queue) {
 func (r *Recorder) next(id media.StreamID, q *queue) (s *sweep, j job, more bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.countLoss(&r.stats.Dropped, q.folder.lost, id, errChanged)
-	s, q.sweep, q.busyAt, q.folder.lost = q.sweep, nil, time.Now(), 0
+	r.countFindings(id, q.folder)
+	s, q.sweep, q.busyAt = q.sweep, nil, time.Now()
 	switch {
 	case s != nil:
 		// These would have been deleted by now. Written late, they would take the room of newer segments for another whole life.
@@ -224,20 +296,38 @@ func (r *Recorder) next(id media.StreamID, q *queue) (s *sweep, j job, more bool
 	case len(q.jobs) > 0:
 		return nil, q.jobs[0], true
 	}
-	if q.busyAt = (time.Time{}); !q.live {
+	if q.busyAt = (time.Time{}); !q.live && len(q.losses) == 0 {
 		delete(r.queues, id)
-		r.ended[id] = endedStream{q.folder.recent, q.doneAt}
+		q.folder.contents, q.folder.reader = nil, nil // the reader alone decides how long they stay in memory
+		r.ended[id] = endedStream{q.folder, q.doneAt}
 		maps.DeleteFunc(r.ended, func(_ media.StreamID, e endedStream) bool { return time.Since(e.at) > rememberFor })
 	}
 	return nil, j, false
+}
+
+func (r *Recorder) countFindings(id media.StreamID, f *folder) {
+	r.countLoss(&r.stats.Dropped, f.found.vanished, id, errors.New(causeVanished))
+	for _, cause := range f.found.missed {
+		r.countLoss(&r.stats.LostFrames, 1, id, errors.New(cause))
+	}
+	r.stats.Holes, f.found = r.stats.Holes+uint64(f.found.holes), findings{}
 }
 
 func (r *Recorder) write(q *queue, j job) error {
 	if err := r.dir.claim(); err != nil {
 		return err
 	}
+	r.mu.Lock()
+	losses := slices.Clone(q.losses)
+	r.mu.Unlock()
+	if err := q.folder.noteLosses(losses); err != nil {
+		return err
+	}
+	r.mu.Lock()
+	q.losses = slices.DeleteFunc(q.losses, func(l loss) bool { return slices.Contains(losses, l) })
+	r.mu.Unlock()
 	if j.segment == nil {
-		return q.folder.finish()
+		return j.do(q.folder)
 	}
 	return q.folder.store(j.segment)
 }
@@ -263,14 +353,15 @@ func (r *Recorder) settle(id media.StreamID, q *queue, err error, mayRetry bool)
 // advance removes a queue's first job, which was done unless there is an error.
 func (r *Recorder) advance(id media.StreamID, q *queue, err error) {
 	done := q.jobs[0].segment
-	q.jobs[0], q.jobs, q.live, q.doneAt = job{}, q.jobs[1:], done != nil, time.Now()
+	q.live = done != nil || q.live && !q.jobs[0].ends
+	q.jobs[0], q.jobs, q.doneAt = job{}, q.jobs[1:], time.Now()
 	if done == nil {
 		return
 	}
 	if r.stats.QueuedBytes -= len(done.Data); err == nil {
 		r.stats.Stored++
 	} else {
-		r.countLoss(&r.stats.Dropped, 1, id, err)
+		r.drop(id, done, err)
 	}
 }
 

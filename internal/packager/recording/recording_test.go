@@ -17,7 +17,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hls"
@@ -29,17 +28,15 @@ const noon = 1_800_000_000 * media.Second
 var game = media.StreamID{Broadcast: "cup", Stream: "game"}
 
 // segmentsOf returns those of a publication between two times after noon, in seconds.
-func segmentsOf(ordinal int64, group time.Duration, from, to media.Position) (segments []*hls.Segment) {
-	stream := hls.NewStream(func(s *hls.Segment) { segments = append(segments, s) })
+func segmentsOf(ordinal int64, group time.Duration, from, to media.Position) []*hls.Segment {
 	sender := hlstest.Sender{Publication: media.Publication{Name: media.PublicationName(2*ordinal + 1), Ordinal: ordinal}, FrameRate: 5, Group: group, Height: 90}
-	for _, frame := range sender.Frames(noon+from*media.Second, noon+to*media.Second) {
-		stream.Add(frame)
-	}
-	stream.End(mono.Start)
-	return segments
+	return packaged(sender.Frames(noon+from*media.Second, noon+to*media.Second))
 }
 
-func parsePlaylist(text []byte) (storedPlaylist, error) { return storedPlaylist{}.extendedBy(text) }
+// fetch returns a file that a replay names.
+func fetch(dir, name string) ([]byte, error) {
+	return readFile(folderOf(dir, game), name, func() (*Recording, error) { return Read(dir, game) })
+}
 
 func noSync(*os.File) error { return nil }
 
@@ -56,7 +53,7 @@ func record(t *testing.T, dir string, segments []*hls.Segment) {
 			t.Fatal(err)
 		}
 	}
-	if err := f.finish(); err != nil {
+	if err := f.finish(true); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -81,11 +78,11 @@ func (d *disk) sync(file *os.File) error {
 		return errPowerCut
 	case d.random.IntN(25) == 0:
 		return syscall.ENOSPC
-	case file.Name() == d.path:
-		for _, entry := range testkit.Must(os.ReadDir(d.path)) {
-			d.names[entry.Name()] = true
+	case testkit.Must(file.Stat()).IsDir():
+		for _, entry := range testkit.Must(os.ReadDir(file.Name())) {
+			d.names[filepath.Join(file.Name(), entry.Name())] = true
 		}
-	case filepath.Dir(file.Name()) == d.path:
+	default:
 		d.synced[inodeOf(file.Name())] = testkit.Must(os.ReadFile(file.Name()))
 	}
 	return nil
@@ -93,8 +90,8 @@ func (d *disk) sync(file *os.File) error {
 
 // restart loses any part of what was not synced.
 func (d *disk) restart(t *testing.T) {
-	for _, entry := range testkit.Must(os.ReadDir(d.path)) {
-		path := filepath.Join(d.path, entry.Name())
+	for _, name := range filesIn(d.path) {
+		path := filepath.Join(d.path, name)
 		data, safe := testkit.Must(os.ReadFile(path)), 0
 		for synced := d.synced[inodeOf(path)]; safe < min(len(data), len(synced)) && data[safe] == synced[safe]; {
 			safe++
@@ -105,11 +102,11 @@ func (d *disk) restart(t *testing.T) {
 		}
 		d.synced[inodeOf(path)] = kept
 		err := os.WriteFile(path, kept, 0)
-		if !d.names[entry.Name()] && d.random.IntN(2) == 0 {
+		if !d.names[path] && d.random.IntN(2) == 0 {
 			delete(d.synced, inodeOf(path))
 			err = os.Remove(path)
 		} else {
-			d.names[entry.Name()] = true
+			d.names[path] = true
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -124,18 +121,18 @@ func named(t *testing.T, dir string, truth []*hls.Segment) map[string]uint64 {
 	inodes, recording := map[string]uint64{}, testkit.Must(Read(dir, game))
 	for _, r := range []hls.Rendition{0, hls.Opus} {
 		var decoder hlstest.Decoder
-		for _, entry := range recording.Playlist(r, true).Entries {
+		for _, entry := range recording.Playlist(r, true, false).Entries {
 			made := madeName.FindStringSubmatch(entry.Name)
 			if made != nil {
-				testkit.Must(ReadFile(dir, game, entry.Name))
+				testkit.Must(fetch(dir, entry.Name))
 				entry.Name = made[4]
 			}
 			if entry.Name == "" || made != nil && made[1] != cutKind {
 				continue
 			}
 			want := truth[slices.IndexFunc(truth, func(s *hls.Segment) bool { return s.Name == entry.Name })]
-			data, err := ReadFile(dir, game, entry.Name)
-			init, _ := ReadFile(dir, game, entry.Init)
+			data, err := fetch(dir, entry.Name)
+			init, _ := fetch(dir, entry.Init)
 			if !bytes.Equal(data, want.Data) || !bytes.Equal(init, want.Init.Data) || inodes[entry.Name] != 0 {
 				t.Fatalf("%s is named, and is damaged, or missing, or named twice: %v", entry.Name, err)
 			}
@@ -150,6 +147,9 @@ func named(t *testing.T, dir string, truth []*hls.Segment) map[string]uint64 {
 func TestAConfirmedSegmentSurvivesAnyPowerCut(t *testing.T) {
 	t.Parallel()
 	truth := slices.Concat(segmentsOf(1, 2*time.Second, 0, 15), segmentsOf(2, 5*time.Second, 16, 45))
+	for _, s := range truth {
+		s.Settled = 0 // the test goes back to segments that it has skipped
+	}
 	for seed := range testkit.Seeds(uint64(100)) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -165,7 +165,7 @@ func TestAConfirmedSegmentSurvivesAnyPowerCut(t *testing.T) {
 					}
 				} else if err = f.store(truth[next]); err == nil || errors.Is(err, errUnusable) {
 					err = nil
-					if next++; truth[next-1].Name == f.playlists[truth[next-1].Rendition].last.name {
+					if next++; truth[next-1].Name == f.plain.last[truth[next-1].Rendition].name {
 						confirmed[truth[next-1].Name] = inodeOf(filepath.Join(d.path, truth[next-1].Name))
 					}
 				}
@@ -283,11 +283,11 @@ video2-221de1ef-899703487.m4s
 #EXT-X-ENDLIST
 `
 	want := stored{
-		name: "video2-221de1ef-899703487.m4s", init: "init-4e304a163ea3d53b.mp4", take: 1, publication: 572383727,
+		name: "video2-221de1ef-899703487.m4s", init: "init-4e304a163ea3d53b.mp4", publication: 572383727,
 		start: 161946627644420, end: 161946627824420, bytes: 1496687, independent: true,
 	}
 	for _, saved := range []string{text, "\ufeff" + strings.ReplaceAll(text, "\n", " \r\n"), strings.TrimSpace(text)} {
-		if got, err := parsePlaylist([]byte(saved)); err != nil || !slices.Equal(got.segments, []stored{want}) {
+		if got, err := parsePlaylist(0, []byte(saved)); err != nil || !slices.Equal(got.entries, []plainEntry{{want, 1}}) {
 			t.Errorf("got %+v, %v", got, err)
 		}
 	}
@@ -304,7 +304,7 @@ func TestAReplayLeavesOutLongBreaksAndKeepsItsRenditionsInStep(t *testing.T) {
 	recording := testkit.Must(Read(dir, game))
 	for _, r := range []hls.Rendition{0, 1, hls.Opus, hls.AAC} {
 		lengths := map[int64]float64{}
-		for _, s := range hlstest.Parse(string(recording.Playlist(r, true).Text(ownName))).Segments {
+		for _, s := range hlstest.Parse(string(recording.Playlist(r, true, false).Text(ownName))).Segments {
 			lengths[s.Discontinuity] += s.Seconds
 		}
 		if want := map[int64]float64{0: 30, 1: 10, 2: 12}; !maps.EqualFunc(lengths, want, func(a, b float64) bool { return max(a-b, b-a) < 0.25 }) {
@@ -312,7 +312,7 @@ func TestAReplayLeavesOutLongBreaksAndKeepsItsRenditionsInStep(t *testing.T) {
 		}
 	}
 	at := func(seconds media.Position) time.Time { return hls.Time(noon + seconds*media.Second) }
-	clip := recording.Between(at(3611), at(3700)).Playlist(0, true).Entries
+	clip := recording.Between(at(3611), at(3700)).Playlist(0, true, false).Entries
 	if !hls.Time(clip[0].Start).Equal(at(3606)) || !recording.Between(at(100), at(200)).Empty() {
 		t.Errorf("a clip does not begin at the keyframe before its start, or one of a break is not empty: %+v", clip)
 	}

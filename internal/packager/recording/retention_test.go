@@ -48,8 +48,7 @@ func TestOldSegmentsGoWhileAStreamIsRecordedAndTheRestKeepTheirNumbers(t *testin
 				text, _ := os.ReadFile(filepath.Join(folder, r.Playlist()))
 				maps.Copy(all[0], numbersOf(text))
 				whole := testkit.Must(Read(dir, game))
-				served := whole.Playlist(r, false)
-				served.Slide(whole.NumberingOf(whole, r))
+				served := whole.Playlist(r, false, true)
 				maps.Copy(all[1], numbersOf(served.Text(func(name string) string { return r.String() + name })))
 			}
 			return all
@@ -85,7 +84,7 @@ func TestOldSegmentsGoWhileAStreamIsRecordedAndTheRestKeepTheirNumbers(t *testin
 			}
 			testkit.Must(left.Offers())
 		}
-		recorder.End(game)
+		recorder.End(game, true)
 		testkit.Must(0, os.WriteFile(filepath.Join(folder, "final.mp4"), nil, 0o600))
 		recorder.sweep(t.Context(), hls.Time(2*noon))
 		if left := testkit.Must(os.ReadDir(folder)); len(left) != 1 || left[0].Name() != "final.mp4" || len(testkit.Must(Streams(dir, "cup"))) > 0 {

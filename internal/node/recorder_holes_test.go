@@ -3,13 +3,19 @@ package node
 import (
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/cascade/tree"
+	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/recording"
 	"spillway.example/spillway/internal/sim/simnet"
 	"spillway.example/spillway/internal/sim/virtual"
 	"spillway.example/spillway/lab/link"
@@ -21,9 +27,6 @@ func TestARecorderCountsWhatItMissedInACutIfTheOriginStops(t *testing.T) {
 	t.Parallel()
 	for _, standby := range []bool{false, true} {
 		t.Run(map[bool]string{false: "after a whole stream", true: "and a standby takes over"}[standby], func(t *testing.T) {
-			if testkit.ExpectFailure(t, "the recorder counts no loss") {
-				return
-			}
 			virtual.Test(t, func(t *testing.T) {
 				c := newCluster(t)
 				other, primary := c.add("other", "origin"), c.add("primary", "origin")
@@ -58,9 +61,6 @@ func TestARecorderCountsWhatItMissedInACutIfTheOriginStops(t *testing.T) {
 func TestARecorderLosesNothingOfAStreamThatStartsJustBeforeTheNinth(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	if testkit.ExpectFailure(t, "cup/game has lost frames: some did not reach the packager") {
-		return
-	}
 	for moment := time.Duration(0); moment < 100 && !t.Failed(); moment++ {
 		t.Run(fmt.Sprint(int(moment)), func(t *testing.T) {
 			virtual.Test(t, func(t *testing.T) {
@@ -88,6 +88,68 @@ func TestARecorderLosesNothingOfAStreamThatStartsJustBeforeTheNinth(t *testing.T
 				}
 			})
 		})
+	}
+}
+
+func TestAPackagersOwnDowntimeIsAHoleOnlyIfItsStreamHadFramesMeanwhile(t *testing.T) {
+	t.Parallel()
+	for event, want := range map[string]time.Duration{"goes on": 14 * time.Second, "ends": 5 * time.Second, "changes": 14 * time.Second, "comes and goes": 5 * time.Second, "has ended": 0, "was deleted": 0} {
+		t.Run(event, func(t *testing.T) {
+			t.Parallel()
+			virtual.Test(t, func(t *testing.T) {
+				c, dir := newCluster(t), t.TempDir()
+				records := func(config *Config) { config.Record = dir }
+				origin, n := c.add("origin", "origin,edge"), c.add("first", "packager", records)
+				send := func() *senders.Sender {
+					return c.send(origin, senders.Config{Keyframes: senders.Keyframes{Every: time.Second}})
+				}
+				var sender *senders.Sender
+				if event != "comes and goes" {
+					sender = send()
+				}
+				if time.Sleep(8 * time.Second); want == 0 {
+					sender.Close()
+					time.Sleep(20 * time.Second)
+				}
+				n.Close()
+				switch c.nodes = c.nodes[:1]; event {
+				case "comes and goes":
+					sender = send()
+				case "was deleted":
+					testkit.Must(0, os.RemoveAll(filepath.Join(dir, "cup")))
+				}
+				if time.Sleep(5 * time.Second); want > 0 && event != "goes on" {
+					sender.Close()
+				}
+				if event == "changes" {
+					sender = send()
+				}
+				time.Sleep(10 * time.Second)
+				n = c.add("second", "packager", records)
+				if time.Sleep(5 * time.Second); event == "goes on" || event == "changes" {
+					sender.Close()
+				}
+				time.Sleep(30 * time.Second)
+				var lost time.Duration
+				holes := testkit.Must(recording.Read(dir, media.StreamID{Broadcast: "cup", Stream: "game"})).Holes()
+				for _, hole := range holes {
+					if lost += hole.To.Sub(hole.From); hole.Cause != "the packager was not running" {
+						t.Errorf("a hole has the cause %q", hole.Cause)
+					}
+				}
+				stats, warnings := n.packager.Stats().Recording, n.packager.RecordingWarnings()
+				if (lost-want).Abs() > want/3 || (stats.LostFrames > 0) != (want > 0) || (stats.Holes > 0) != (want > 0) || (len(warnings) > 0) != (want > 0) {
+					t.Errorf("the holes are %v, and the recorder says %+v and %q", holes, stats, warnings)
+				}
+			})
+		})
+	}
+}
+
+func TestANodeRefusesToRecordToAURL(t *testing.T) {
+	p := plan{Config: Config{Record: "s3://recordings/cup"}, roles: []fleet.Role{fleet.Packager}}
+	if err := p.checkPackager(); err == nil || !strings.Contains(err.Error(), "not a URL") {
+		t.Errorf("got %v", err)
 	}
 }
 

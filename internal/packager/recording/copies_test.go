@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -23,11 +24,26 @@ import (
 func recordInTime(t *testing.T, dir string, segments []*hls.Segment) {
 	t.Helper()
 	record(t, dir, segments)
-	for _, playlist := range testkit.Must(Read(dir, game)).playlists {
-		for _, s := range playlist.segments {
+	recording := testkit.Must(Read(dir, game))
+	for r := range hls.Renditions {
+		for _, s := range recording.segments(r) {
 			testkit.Must(0, os.Chtimes(filepath.Join(folderOf(dir, game), s.name), time.Time{}, s.timeOf(s.end)))
 		}
 	}
+}
+
+// recordWithBackup is recordInTime, and copies the folder to another directory after so many segments.
+func recordWithBackup(t *testing.T, dir, backup string, segments []*hls.Segment, count int) {
+	t.Helper()
+	f := testkit.Must(openFolder(dir, game, noSync))
+	for i, s := range segments {
+		if i == count {
+			copyFiles(f.path, folderOf(backup, game))
+		}
+		testkit.Must(0, f.store(s))
+	}
+	testkit.Must(0, f.finish(true))
+	recordInTime(t, dir, nil)
 }
 
 // unevenSenders returns the segments of senders that differ in layers, sizes and groups, and that pause. Each has AAC.
@@ -80,7 +96,7 @@ func requireAlike(t *testing.T, got, want *Recording) {
 			b := stored[i]
 			near := func(x, y media.Position) bool { return max(x-y, y-x) < rounding }
 			if near(a.start, b.start) && near(a.end, b.end) && near(a.idle, b.idle) {
-				a.start, a.end, a.idle, a.late = b.start, b.end, b.idle, b.late
+				a.start, a.end, a.idle, a.paused, a.lastFrame = b.start, b.end, b.idle, b.paused, b.lastFrame
 			}
 			if a != b {
 				t.Fatalf("got %+v, want %+v", a, b)
@@ -105,8 +121,7 @@ func TestABackupHidesNothingNewerThoughNoPackagerRemembersIt(t *testing.T) {
 			all := slices.Concat(senders[:3]...)
 			recordInTime(t, orderly, all)
 			if seed%2 == 0 { // a backup of this very folder, from any moment
-				record(t, backup, all[:1+random.IntN(len(all)-1)])
-				recordInTime(t, dir, all)
+				recordWithBackup(t, dir, backup, all, 1+random.IntN(len(all)-1))
 			} else { // one of a disk that has since been replaced
 				record(t, backup, senders[0])
 				recordInTime(t, dir, all[len(senders[0]):])
@@ -123,9 +138,13 @@ func TestABackupHidesNothingNewerThoughNoPackagerRemembersIt(t *testing.T) {
 			}
 			record(t, dir, senders[3])
 			record(t, orderly, senders[3])
-			got := testkit.Must(Read(dir, game))
-			if requireAlike(t, got, testkit.Must(Read(orderly, game))); hasUnlisted(got.playlists) {
-				t.Error("the next sender has not mended the stored playlists")
+			requireAlike(t, testkit.Must(Read(dir, game)), testkit.Must(Read(orderly, game)))
+			for r := range hls.Renditions {
+				got, _ := os.ReadFile(filepath.Join(folderOf(dir, game), r.Playlist()))
+				want, _ := os.ReadFile(filepath.Join(folderOf(orderly, game), r.Playlist()))
+				if !maps.Equal(numbersOf(got), numbersOf(want)) {
+					t.Errorf("the next sender has not mended %s", r.Playlist())
+				}
 			}
 		})
 	}
@@ -149,8 +168,7 @@ func TestAnUnlistedSegmentIsLeftOutIfItCannotBePlayed(t *testing.T) {
 	video := slices.DeleteFunc(slices.Clone(truth), func(s *hls.Segment) bool { return s.Rendition != 0 })
 	for name, spoil := range map[string]func(string) error{"missing": os.Remove, "cut short": func(path string) error { return os.Truncate(path, 150) }} {
 		dir, backup := t.TempDir(), t.TempDir()
-		record(t, backup, truth[:2])
-		recordInTime(t, dir, truth)
+		recordWithBackup(t, dir, backup, truth, 2)
 		copyFiles(folderOf(backup, game), folderOf(dir, game))
 		testkit.Must(0, spoil(filepath.Join(folderOf(dir, game), video[4].Name)))
 		got := testkit.Must(Read(dir, game))
@@ -167,7 +185,7 @@ func TestABackupBringsBackNothingThatRetentionHasTakenOffIt(t *testing.T) {
 		s.Ahead = 3600 * media.Second
 	}
 	recordInTime(t, dir, slices.Concat(old, kept))
-	testkit.Must(0, testkit.Must(openFolder(dir, game, noSync)).expire(hls.Time(noon+10*media.Second), true))
+	testkit.Must(0, testkit.Must(openFolder(dir, game, noSync)).expire(hls.Time(noon+10*media.Second)))
 	copyFiles(folderOf(dir, game), backup)
 	recordInTime(t, dir, newer)
 	for _, r := range []hls.Rendition{0, hls.Opus} {
@@ -179,9 +197,6 @@ func TestABackupBringsBackNothingThatRetentionHasTakenOffIt(t *testing.T) {
 }
 
 func TestALaterRecordingThatIsCopiedOverAnEarlierOneHidesNoTake(t *testing.T) {
-	if testkit.ExpectFailure(t, "the recording has 1 of 2 takes") {
-		return
-	}
 	dir, other := t.TempDir(), t.TempDir()
 	recordInTime(t, dir, segmentsOf(1, 2*time.Second, 0, 6))
 	recordInTime(t, other, segmentsOf(2, 2*time.Second, 20, 26))
@@ -192,15 +207,8 @@ func TestALaterRecordingThatIsCopiedOverAnEarlierOneHidesNoTake(t *testing.T) {
 }
 
 func TestABackupOfALiveStreamThatLacksOneSegmentHidesNone(t *testing.T) {
-	if testkit.ExpectFailure(t, "the last segment is hidden") {
-		return
-	}
 	dir, backup, truth := t.TempDir(), t.TempDir(), segmentsOf(1, 2*time.Second, 0, 6)
-	live := testkit.Must(openFolder(backup, game, noSync))
-	for _, s := range truth[:len(truth)-1] {
-		testkit.Must(0, live.store(s))
-	}
-	recordInTime(t, dir, truth)
+	recordWithBackup(t, dir, backup, truth, len(truth)-1)
 	copyFiles(folderOf(backup, game), folderOf(dir, game))
 	if len(named(t, dir, truth)) != len(truth) {
 		t.Error("the last segment is hidden")

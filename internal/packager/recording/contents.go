@@ -1,0 +1,213 @@
+package recording
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+)
+
+// take is all that a folder has of one publication. A packager that starts again, or has written for an hour, gives it another journal.
+type take struct {
+	publication media.PublicationName
+	order       media.Position // as in takeHeader
+	segments    [hls.Renditions][]stored
+	holes       []hole
+	settled     media.Position // as in journalLine
+	endedAt     media.Position // how far it had come when a journal last called it ended; zero if none has
+}
+
+// last returns the segment whose frames reach furthest, or one without a name. AAC only repeats the Opus.
+func (t *take) last() (last stored) {
+	for _, segments := range t.segments[:hls.AAC] {
+		if s := lastOf(segments); s.framesEnd() > last.framesEnd() {
+			last = s
+		}
+	}
+	return last
+}
+
+// ended reports whether the take is known to lack nothing at its end.
+func (t *take) ended() bool { return t.endedAt >= t.last().framesEnd() }
+
+// contents is the union of what a folder holds.
+type contents struct {
+	takes  []*take
+	expiry expiry
+	// absent names the segments whose files are missing. Their entries stay, since they may be on their way back from a backup.
+	absent map[string]bool
+	// unjournaled has the lines that no journal holds yet: of segments that only a plain playlist names, or nothing does.
+	unjournaled map[*take][]journalLine
+
+	journals  map[string]journalExtent
+	playlists [hls.Renditions]plainPlaylist
+	files     map[string]fs.FileInfo // the journals, expiries and playlists, as they were read or last written
+}
+
+// journalExtent says what a journal covers.
+type journalExtent struct {
+	take       *take
+	start, end media.Position // of its segments
+}
+
+func folderOf(dir string, id media.StreamID) string {
+	return filepath.Join(dir, id.Broadcast, id.Stream)
+}
+
+// describingFiles returns those files of a folder that say what it holds, by their paths in it.
+func describingFiles(folder string) (map[string]fs.FileInfo, error) {
+	entries, err := os.ReadDir(filepath.Join(folder, takesFolder))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var names []string
+	for r := range hls.Renditions {
+		names = append(names, r.Playlist())
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); name[0] != '.' && (strings.HasSuffix(name, journalSuffix) || strings.HasSuffix(name, expirySuffix)) {
+			names = append(names, takesFolder+"/"+name)
+		}
+	}
+	files := map[string]fs.FileInfo{}
+	for _, name := range names {
+		if file, err := os.Stat(filepath.Join(folder, name)); err == nil {
+			files[name] = file
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return files, nil
+}
+
+// load reads a folder. A packager may be writing it meanwhile, and makes a segment's file before it names that anywhere.
+// The known segments need not be made out from their files if nothing names them.
+func load(folder string, files map[string]fs.FileInfo, known []stored) (*contents, error) {
+	c := &contents{files: files, journals: map[string]journalExtent{}, absent: map[string]bool{}, unjournaled: map[*take][]journalLine{}}
+	named := map[string]bool{}
+	// The playlists come first, since they are written last.
+	for _, name := range slices.SortedFunc(maps.Keys(files), func(a, b string) int { return cmp.Or(strings.Count(a, "/")-strings.Count(b, "/"), cmp.Compare(a, b)) }) {
+		text, err := os.ReadFile(filepath.Join(folder, name))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if r, isPlaylist := hls.RenditionOf(name); isPlaylist {
+			if len(text) > 0 { // cp empties a file first
+				c.playlists[r], err = parsePlaylist(r, text)
+			}
+		} else if strings.HasSuffix(name, expirySuffix) {
+			err = c.expiry.read(text)
+		} else {
+			err = c.readJournal(name, text, named)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", filepath.Join(folder, name), err)
+		}
+	}
+	c.takeInPlaylists(named)
+	c.sort()
+	if err := c.takeInFiles(folder, named, known); err != nil {
+		return nil, err
+	}
+	c.sort()
+	return c, nil
+}
+
+func (c *contents) readJournal(name string, text []byte, named map[string]bool) error {
+	lines, err := parseJournal(text)
+	if len(lines) == 0 {
+		return err
+	}
+	t := c.takeOf(lines[0].Take.Publication, lines[0].Take.Order)
+	t.order, c.journals[name] = min(t.order, lines[0].Take.Order), journalExtent{take: t}
+	for _, line := range lines {
+		if line.Segment != nil && named[line.Segment.Name] {
+			line.Segment = nil
+		} else if line.Segment != nil {
+			named[line.Segment.Name] = true
+		}
+		c.apply(name, line)
+	}
+	return nil
+}
+
+// apply takes in a line of a journal.
+func (c *contents) apply(journal string, line journalLine) {
+	j := c.journals[journal]
+	j.add(line)
+	j.take.apply(line)
+	c.journals[journal] = j
+}
+
+func (j *journalExtent) add(line journalLine) {
+	if s := line.Segment; s != nil {
+		j.start, j.end = cmp.Or(j.start, s.Start), max(j.end, s.End)
+	}
+}
+
+func (t *take) apply(line journalLine) {
+	if line.Segment != nil {
+		s := line.Segment.entry(t.publication)
+		t.segments[s.rendition] = append(t.segments[s.rendition], s)
+	}
+	if line.Hole != nil {
+		t.holes = append(t.holes, *line.Hole)
+	}
+	t.settled, t.endedAt = max(t.settled, line.Settled), max(t.endedAt, line.Ended)
+}
+
+// find returns a publication's take, or nil.
+func (c *contents) find(publication media.PublicationName) *take {
+	for _, t := range slices.Backward(c.takes) {
+		if t.publication == publication {
+			return t
+		}
+	}
+	return nil
+}
+
+// takeOf returns a publication's take. A new one gets the given order.
+func (c *contents) takeOf(publication media.PublicationName, order media.Position) *take {
+	t := c.find(publication)
+	if t == nil {
+		t = &take{publication: publication, order: order}
+		c.takes = append(c.takes, t)
+	}
+	return t
+}
+
+// sort puts takes and segments in order. Of segments that overlap, as those of two packagers may, it keeps the first and longest.
+func (c *contents) sort() {
+	slices.SortStableFunc(c.takes, func(a, b *take) int {
+		return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.publication, b.publication))
+	})
+	for _, t := range c.takes {
+		for r, segments := range t.segments {
+			slices.SortStableFunc(segments, func(a, b stored) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.end, a.end)) })
+			var reached media.Position
+			t.segments[r] = slices.DeleteFunc(segments, func(s stored) bool {
+				if s.start < reached-rounding {
+					return true
+				}
+				reached = s.end
+				return false
+			})
+		}
+	}
+}
+
+// addUnjournaled takes in a line that no journal has.
+func (c *contents) addUnjournaled(t *take, line journalLine) {
+	t.apply(line)
+	c.unjournaled[t] = append(c.unjournaled[t], line)
+}

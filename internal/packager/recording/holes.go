@@ -1,0 +1,144 @@
+package recording
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+)
+
+// The causes of the holes that no caller names. Each completes the words "the recording has lost frames".
+const (
+	causeDown        = "the packager was not running"
+	causeVanished    = "their files were missing from the folder"
+	causeUnconfirmed = "the packager stopped before it had seen the stream end"
+	causeUnknown     = "no cause was stored"
+	causeOpen        = "the stream is still live, or its packager stopped before it had ended"
+)
+
+// hole is a stretch of a stream's timeline in which a recording lacks frames.
+type hole struct {
+	Cause string         `json:"cause"`
+	Start media.Position `json:"start"`
+	End   media.Position `json:"end,omitzero"` // zero if nobody knows
+	Ahead media.Position `json:"ahead,omitzero"`
+}
+
+func (s stored) asHole(cause string) hole { return hole{cause, s.start, s.framesEnd(), s.ahead} }
+
+// joins reports whether a later hole is a part of the same fault.
+func (h hole) joins(later hole) bool {
+	return h.Cause == later.Cause && later.Start <= max(h.Start, h.End)+InFlight && h.Start <= max(later.Start, later.End)+InFlight
+}
+
+// appendHole adds a hole to a list, or to the last one there if they join.
+func appendHole(holes []hole, h hole) []hole {
+	if n := len(holes) - 1; n >= 0 && holes[n].joins(h) {
+		holes[n].Start, holes[n].End = min(holes[n].Start, h.Start), max(holes[n].End, h.End)
+		return holes
+	}
+	return append(holes, h)
+}
+
+// merged returns some holes in order, with those joined that belong together.
+func merged(holes []hole) (all []hole) {
+	for _, h := range slices.SortedFunc(slices.Values(holes), func(a, b hole) int { return cmp.Or(cmp.Compare(a.Cause, b.Cause), cmp.Compare(a.Start, b.Start)) }) {
+		all = appendHole(all, h)
+	}
+	slices.SortStableFunc(all, func(a, b hole) int { return cmp.Compare(a.Start, b.Start) })
+	return all
+}
+
+// explains reports whether the take has a hole for a missing file.
+func (t *take) explains(s stored) bool {
+	return slices.ContainsFunc(t.holes, func(h hole) bool { return h.Cause == causeVanished && h.Start <= s.start && s.start < h.End })
+}
+
+// Hole is a stretch of time in which a recording lacks frames.
+type Hole struct {
+	From, To time.Time // To is zero if nobody knows how long the stream went on
+	Cause    string
+}
+
+// Holes lists those that touch the recording's time, in order.
+func (r *Recording) Holes() (all []Hole) {
+	var holes []hole
+	for i := range r.takes {
+		holes = append(holes, r.holesOf(&r.takes[i])...)
+	}
+	for _, h := range merged(holes) {
+		found := Hole{From: hls.Time(h.Start - h.Ahead), Cause: h.Cause}
+		if h.End != 0 {
+			found.To = hls.Time(h.End - h.Ahead)
+		}
+		if (h.End == 0 || found.To.After(r.from)) && (r.to.IsZero() || found.From.Before(r.to)) {
+			all = append(all, found)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Hole) int { return a.From.Compare(b.From) })
+	return all
+}
+
+// holesOf returns a take's stored holes, and those that only its segments show.
+func (r *Recording) holesOf(t *take) (holes []hole) {
+	last, expired := t.last(), r.expiry.Takes[t.publication]
+	for _, h := range t.holes {
+		// A later line says what became of an end that was in doubt.
+		resolved := h.End == 0 && (last.framesEnd() > h.Start+InFlight || slices.ContainsFunc(t.holes, func(other hole) bool { return other.Start == h.Start && other.End != 0 }))
+		if !resolved && (h.Cause != causeVanished || !r.hasFilesOf(t, h)) {
+			holes = append(holes, h)
+		}
+	}
+	noted := len(holes)
+	for rendition, segments := range t.segments[:hls.AAC] {
+		for i, s := range segments {
+			if s.start < expired.Kept[rendition] {
+				continue
+			}
+			if r.absent[s.name] {
+				holes = append(holes, s.asHole(causeVanished))
+			}
+			if i > 0 && !s.follows(segments[i-1]) {
+				gap := hole{causeUnknown, segments[i-1].end, s.start, s.ahead}
+				isNoted := slices.ContainsFunc(holes[:noted], func(h hole) bool { return h.Start <= gap.End && gap.Start <= h.End })
+				if !isNoted && (!s.rendition.IsVideo() || !t.hasPicturesThrough(gap)) {
+					holes = append(holes, gap)
+				}
+			}
+		}
+	}
+	if !t.ended() && !slices.ContainsFunc(holes, func(h hole) bool { return h.End == 0 || h.End > last.framesEnd() }) {
+		holes = append(holes, hole{causeOpen, last.framesEnd(), 0, last.ahead})
+	}
+	return slices.DeleteFunc(holes, func(h hole) bool { return max(h.Start, h.End) < expired.Holes })
+}
+
+// hasPicturesThrough reports whether any layer runs on through a gap in another, which its sender may then just have stopped.
+func (t *take) hasPicturesThrough(gap hole) bool {
+	return slices.ContainsFunc(t.segments[:media.MaxLayers], func(own []stored) bool {
+		i := sort.Search(len(own), func(i int) bool { return own[i].start > gap.Start }) - 1
+		for i >= 0 && own[i].end < gap.End && i+1 < len(own) && own[i+1].follows(own[i]) {
+			i++
+		}
+		return i >= 0 && own[i].end >= gap.End
+	})
+}
+
+// hasFilesOf reports whether the files for whose absence a hole was stored have come back.
+func (r *Recording) hasFilesOf(t *take, h hole) bool {
+	var start, end media.Position
+	for _, segments := range t.segments {
+		for _, s := range segments {
+			if s.start >= h.Start && s.start < h.End {
+				if r.absent[s.name] {
+					return false
+				}
+				start, end = min(cmp.Or(start, s.start), s.start), max(end, s.framesEnd())
+			}
+		}
+	}
+	return start == h.Start && end >= h.End
+}

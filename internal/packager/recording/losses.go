@@ -1,0 +1,190 @@
+package recording
+
+import (
+	"cmp"
+	"slices"
+
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+)
+
+// A folder finds the holes inside a take by itself. Only the tree can tell of those at a take's ends, and of whole publications.
+
+// Absence is what a recorder is told of frames that may never have reached its packager.
+type Absence struct {
+	Kind        AbsenceKind
+	Publication media.PublicationName // for LostStart
+	From, To    media.Position        // zero where the kind does not name them
+	Began       media.Position        // for Reached: nothing was missed between the end of a take and here
+	Ahead       media.Position        // as in hls.Segment
+	// WhileDown says that the frames would have come before the packager started.
+	WhileDown bool
+}
+
+// AbsenceKind says what an Absence knows.
+type AbsenceKind uint8
+
+// The kinds of absence.
+const (
+	LostStart AbsenceKind = iota // the publication began at From, and its first frame here lies at To
+	LostEnd                      // the stream has been given up without word of its end
+	Reached                      // the stream's publications so far had frames up to To, and From is the last that the packager has had
+)
+
+// noteAbsence compares what the tree has said with the recording, and stores a hole if that lacks anything.
+func (f *folder) noteAbsence(a Absence) error {
+	if err := f.refresh(); err != nil {
+		return err
+	}
+	h, t := hole{hls.ErrMissed.Error(), a.From, a.To, a.Ahead}, f.contents.lastTake()
+	if a.WhileDown {
+		h.Cause = causeDown
+	}
+	var last stored
+	if t != nil {
+		last = t.last()
+	}
+	switch a.Kind {
+	case LostStart:
+		if known := f.contents.find(a.Publication); known != nil && known.last().name != "" || h.End-h.Start <= InFlight {
+			return nil
+		}
+		return f.noteMissed(a.Publication, h)
+	case Reached:
+		if t != nil && t.publication != f.publication && !t.ended() {
+			h.Cause = causeDown
+		}
+		if h.Start = max(h.Start, last.framesEnd()); t == nil || t.ended() {
+			h.Start = max(h.Start, a.Began)
+		}
+		for _, other := range f.contents.takes {
+			for _, known := range other.holes {
+				if known.Start <= h.Start+InFlight && known.End <= h.End+InFlight {
+					h.Start = max(h.Start, known.End)
+				}
+			}
+		}
+		if h.End-h.Start > InFlight {
+			if err := f.noteMissed(last.publication, h); err != nil {
+				return err
+			}
+		}
+		if t != nil && last.framesEnd() > a.To+InFlight { // it is the one that came after
+			return nil
+		}
+		return f.endTake(t)
+	}
+	return f.noteLostEnd(t, h.Cause)
+}
+
+// doubtEnd stores a hole if an earlier run has left the last take without an end.
+func (f *folder) doubtEnd() error {
+	if err := f.refresh(); err != nil {
+		return err
+	}
+	if t := f.contents.lastTake(); t != nil && t.publication != f.publication {
+		return cmp.Or(f.noteLostEnd(t, causeUnconfirmed), f.endPlaylists())
+	}
+	return nil
+}
+
+// noteLostEnd stores a hole of unknown length at the end of a take, which may be nil, unless that end is accounted for.
+func (f *folder) noteLostEnd(t *take, cause string) error {
+	if t == nil || t.ended() {
+		return nil
+	}
+	last := t.last()
+	if slices.ContainsFunc(t.holes, func(h hole) bool { return h.End == 0 && h.Start == last.framesEnd() }) {
+		return nil
+	}
+	return f.noteMissed(t.publication, hole{cause, last.framesEnd(), 0, last.ahead})
+}
+
+// changePublication closes the take before the one that a segment begins or continues.
+func (f *folder) changePublication(next media.PublicationName) (err error) {
+	switch t := f.contents.lastTake(); {
+	case t == nil || t.publication == next:
+	case t.publication == f.publication:
+		err = f.endTake(t) // the packager has seen the change
+	default:
+		err = f.noteLostEnd(t, causeUnconfirmed)
+	}
+	if err != nil {
+		return err
+	}
+	f.publication, f.tracks = next, [hls.Renditions]trackState{}
+	if t := f.contents.find(next); t != nil {
+		for r, segments := range t.segments {
+			f.tracks[r].stoppedBefore = lastOf(segments).end < t.settled-minPause
+		}
+	}
+	return nil
+}
+
+// noteGap stores a hole if a segment does not continue the last of its rendition. What AAC lacks, only the packager can tell.
+func (f *folder) noteGap(s *stored, last stored) error {
+	track := &f.tracks[s.rendition]
+	if last.name == "" || s.follows(last) || s.rendition == hls.AAC {
+		return nil
+	}
+	h := hole{cmp.Or(track.cause, hls.ErrMissed.Error()), last.end, s.start, s.ahead}
+	switch {
+	case track.wrote:
+		return f.noteHole(s.publication, h) // it has been counted
+	case track.stoppedBefore: // the tracks that ran show what was lost meanwhile
+		s.after = last.end
+		return nil
+	}
+	h.Cause = causeDown
+	return f.noteMissed(s.publication, h)
+}
+
+// noteMissed is noteHole for a loss that nobody has counted.
+func (f *folder) noteMissed(publication media.PublicationName, h hole) error {
+	t := f.contents.find(publication)
+	isNew := t == nil || !slices.ContainsFunc(t.holes, func(known hole) bool { return known.joins(h) || known.End == 0 && known.Start == h.Start })
+	err := f.noteHole(publication, h)
+	if err == nil && isNew {
+		f.found.missed = append(f.found.missed, h.Cause)
+	}
+	return err
+}
+
+// noteHole stores a hole.
+func (f *folder) noteHole(publication media.PublicationName, h hole) error {
+	var known []hole
+	if t := f.contents.find(publication); t != nil {
+		known = t.holes
+	}
+	if slices.Contains(known, h) {
+		return nil
+	}
+	if err := f.write(publication, h.Start-h.Ahead, journalLine{Hole: &h}); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(known, h.joins) {
+		f.found.holes++
+	}
+	return nil
+}
+
+// noteLosses stores the holes that the packager has counted already. Their cause is also that of the gaps which they leave.
+func (f *folder) noteLosses(losses []loss) error {
+	if len(losses) == 0 {
+		return nil
+	}
+	if err := f.refresh(); err != nil {
+		return err
+	}
+	for _, l := range losses {
+		if err := f.noteHole(l.publication, l.hole); err != nil {
+			return err
+		}
+		for r := range f.tracks {
+			if l.rendition != hls.AAC {
+				f.tracks[r].cause = l.Cause
+			}
+		}
+	}
+	return nil
+}
