@@ -92,7 +92,7 @@ func (s *Sender) refusal() error {
 // WHIP can give a reason only by refusing an offer. The one after that is compared anew, and none is refused unless another sender lives.
 func (s *Sender) owedRemedy(now mono.Time) bool {
 	c := s.contest
-	anotherLives := c.Source.Priority != s.rank.Priority && !c.Ended && now.Sub(c.FrameAt) < reportLife
+	anotherLives := c.Source.Priority != s.rank.Priority && !c.Ended && c.delivering(now) && c.heardAt.Sub(c.FrameAt) < reportLife
 	dismissedAt := c.DismissedAt(now, s.rank.Priority)
 	return s.rank.StandsBy && !s.rank.Trail.Stated && anotherLives && dismissedAt != 0 && dismissedAt.Sub(c.remedyAt) > trail.CompareTime
 }

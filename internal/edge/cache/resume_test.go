@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -152,6 +154,35 @@ func TestAMoverWithoutNamesAsksForAKeyframeAndGetsTheFirstAfterItsRequest(t *tes
 			if s.run(150, w); instant(w.frames[0]) != 200 {
 				t.Fatalf("with a skew of %v, and %d frames before frame 200, it began at %d", skew.Duration(), before, instant(w.frames[0]))
 			}
+		}
+	}
+}
+
+// The timestamp is older than any frame that the edge has had, as it is at an edge that has only just fetched the stream.
+func TestOnlyATicketSparesAMoverWithAnUnknownTimestampTheTrail(t *testing.T) {
+	for vouched, want := range map[bool]mono.Time{true: 0, false: mono.Start.Add(time.Second + signal.DefaultTrail)} {
+		var store Store
+		var c Cursor
+		var first mono.Time
+		store.Begin(game)
+		for n := 0; first == 0 && n < 100; n++ {
+			now := mono.Start.Add(time.Duration(n) * 100 * time.Millisecond)
+			frame := &media.Frame{Key: n%20 == 0, Position: 100*media.Second + media.Ticks(now.Sub(mono.Start))}
+			frame.Publication.Lag = signal.DefaultTrail
+			if store.Frame(now, game, frame); n == 10 {
+				if c = NewCursor(now, &store, game, new(uint32(90*media.Second))); vouched {
+					c.Vouch()
+				}
+			}
+			if n >= 10 {
+				c.Follow()
+				if f, _ := c.Next(now); f != nil {
+					first = now
+				}
+			}
+		}
+		if first < want || first > max(want, mono.Start).Add(2*time.Second) {
+			t.Errorf("vouched for: %v; it began %v after its request", vouched, first.Sub(mono.Start)-time.Second)
 		}
 	}
 }

@@ -112,8 +112,13 @@ func TestARestartOfTheSameSourceWaitsForNoTrail(t *testing.T) {
 		rank := pick(w, []signal.Rank{plain, backup})
 		rank.Twins = "one track"
 		s, _ := w.twoEncoders(pick(w, []encoding{stockEncoder, browser}), [2]signal.Rank{rank}, signal.Trail{})
+		away := w.upTo(400 * time.Millisecond)
+		if w.seed%4 < 2 { // its offer overtakes its last frames
+			s.lag, away = 80*time.Millisecond, 0
+			w.run(time.Second)
+		}
 		s.leave(w.seed%2 == 0)
-		s.prefer, s.dialAt = pick(w, w.origins), w.now.Add(w.upTo(400*time.Millisecond))
+		s.prefer, s.dialAt = pick(w, w.origins), w.now.Add(away)
 		gap := w.measure(10 * time.Second).stall
 		w.require(gap < 1500*time.Millisecond, "the video froze for %v", gap)
 	})

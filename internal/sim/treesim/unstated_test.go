@@ -102,12 +102,18 @@ func TestAConnectionOfTheSameEncoderNeedsNoTrail(t *testing.T) {
 func TestAConnectionThatTrailsFarIsMeasuredOnceItHasComeBack(t *testing.T) {
 	eachSeed(t, 4, func(w *world) {
 		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
-		standby.unstated, standby.stock, standby.lag = true, true, 40*time.Second+w.upTo(20*time.Second)
-		w.run(standby.lag + 10*time.Second)
+		primary.copies, standby.encoder = true, &encoder{copies: true}
+		standby.unstated, standby.stock, standby.behind = true, true, 35*time.Second+w.upTo(10*time.Second)
+		w.run(standby.behind + 10*time.Second)
 		standby.dialAt = 0
-		w.run(2*standby.lag + 2*trail.CompareTime)
+		for deadline := w.now.Add(2 * trail.CompareTime); standby.refusal == nil && w.now < deadline; {
+			w.run(100 * time.Millisecond)
+		}
+		w.require(standby.refusal != nil, "its first session was not closed")
+		standby.dialAt = w.now.Add(30 * time.Second) // as long as a stock encoder takes to notice
+		w.run(30*time.Second + trail.SettleTime)
 		foretold := standby.session.poll(standby).Trail
-		w.require((foretold-standby.lag).Abs() < 300*time.Millisecond, "a trail of %v is reported as %v", standby.lag, foretold)
+		w.require((foretold-standby.behind).Abs() < 300*time.Millisecond, "a trail of %v is reported as %v", standby.behind, foretold)
 		w.requireStates(primary, standby)
 	})
 }
