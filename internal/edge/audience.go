@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/edge/liveness"
+	"spillway.example/spillway/internal/edge/sender"
 	"spillway.example/spillway/internal/ops/audience"
 )
 
@@ -23,6 +24,7 @@ type visit struct {
 	// These belong to the shard, and describe the latest history that was taken for the backups.
 	toldAt    mono.Time
 	toldLayer int
+	toldIdle  bool
 }
 
 // A backup's state can be half a minute old. It is renewed sooner for the session's line, but not so often that a crowd's joins or changes of layer would double the leases.
@@ -31,14 +33,18 @@ const retellFirstPicture, retellLayer = 2 * time.Second, 10 * time.Second
 // history returns the one for the backups.
 func (v *visit) history() audience.History {
 	history := v.History()
-	v.toldAt, v.toldLayer = mono.Now(), history.Layer
+	v.toldAt, v.toldLayer, v.toldIdle = mono.Now(), history.Layer, history.Idle
 	return history
 }
 
-// retellAbout reports whether the backups should hear that the main picture has a layer.
-func (v *visit) retellAbout(now mono.Time, layer int) bool {
+// retellAbout reports whether the backups should hear of the main picture's layer, or that the broadcast has ended or begun again.
+func (v *visit) retellAbout(now mono.Time, planned sender.Planned) bool {
 	age := now.Sub(v.toldAt)
-	due := v.toldAt != 0 && layer != v.toldLayer && (age > retellLayer || v.toldLayer < 0 && age > retellFirstPicture)
+	wait := retellLayer
+	if v.toldLayer < 0 || planned.Idle != v.toldIdle {
+		wait = retellFirstPicture
+	}
+	due := v.toldAt != 0 && (planned.MainLayer != v.toldLayer || planned.Idle != v.toldIdle) && age > wait
 	if due {
 		v.toldAt = now // in case it has no backups to tell
 	}
@@ -86,8 +92,11 @@ func (*lostViewer) Inspect(func(audience.Detail)) {}
 // Observe implements audience.Viewer.
 func (v *viewer) Observe(now mono.Time) audience.Observation {
 	final, health := v.visit.final.Load(), v.sender.Health(now)
-	seen := audience.Observation{Final: final, FrozenSince: health.FrozenSince, FirstFrame: health.FirstFrame, Layer: health.Layer, OnBest: health.OnBest}
-	countedTwice := health.Leaving || v.visit.superseded.Load() && v.seating.seat.connected.Load() > 1
+	seen := audience.Observation{
+		Final: final, FrozenSince: health.FrozenSince, FirstFrame: health.FirstFrame,
+		Layer: health.Layer, OnBest: health.OnBest, Limit: health.Limit, Idle: health.Idle, Quality: health.Quality,
+	}
+	countedTwice := health.Leaving || v.cover.Lapsed(now) || v.visit.superseded.Load() && v.seating.seat.connected.Load() > 1
 	if seen.Connected = health.PlannedAt != 0; v.seating.confirmed.Load() && !countedTwice {
 		seen.ServedAt = health.PlannedAt
 	}

@@ -11,15 +11,21 @@ import (
 
 // ListBackups gives a session that Watch has just granted its backup edges, and adds them to the grant. It waits for a round trip to them.
 func (e *Edge) ListBackups(grant *signal.Grant) {
-	if e.backups == nil {
-		return
-	}
 	v := e.roster.find(grant.Session)
-	if v == nil || !v.cover.WantsBackups() {
+	if v == nil {
 		return
 	}
+	if v.cover.WantsBackups() {
+		v.introduce(grant)
+	}
+	if !v.cover.HasPlaces() {
+		e.register.ExpectAnnouncement()
+	}
+}
+
+func (v *viewer) introduce(grant *signal.Grant) {
 	// Backups add a fifth to a join. While viewers who are failing over wait for the processor, those who can ask again get theirs later.
-	if v.client.overlaps && v.sender.Arrival().Moved && e.joins.Backlogged(mono.Now()) {
+	if v.client.overlaps && v.sender.Arrival().Moved && v.edge.joins.Backlogged(mono.Now()) {
 		v.cover.Postpone()
 	}
 	v.cover.Introduce(v.session, grant, v.describeOverlap().Partner)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/edge/source"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
@@ -15,7 +16,7 @@ func TestAStreamWhoseFramesStopIsOffAirAndFreezesNobody(t *testing.T) {
 		if !r.OnAir(game) {
 			t.Error("it is off air from the start")
 		}
-		time.Sleep(3 * time.Second)
+		time.Sleep(source.OffAirAfter)
 		if stats := r.Stats(); r.OnAir(game) || r.Live(game) == nil || stats.Viewers != 1 || stats.Frozen != 0 {
 			t.Errorf("on air: %v, with %+v", r.OnAir(game), stats)
 		}

@@ -13,7 +13,25 @@ var errKeptForFailover = signal.RefuseFull(signal.Reserve, "the room that is lef
 func (e *Edge) SetReserve(share float64) { e.reserve.Store(math.Float64bits(share)) }
 
 // Room returns the number of viewers at which newcomers are refused, under the tightest limit that the edge knows of.
-func (e *Edge) Room() int { return min(e.Load().Seats, e.unreservedSeats(e.roster.seated(), average)) }
+func (e *Edge) Room() int {
+	seated := e.roster.seated()
+	offered := max(e.Load().Seats, min(seated.Viewers, e.seats)) // a load that is closed to movers too has fewer seats than viewers
+	room := min(offered, e.unreservedSeats(seated, average))
+	// What the processor carries is only extrapolated, until the edge nears it. A link's room follows from the first viewer's bitrate.
+	if link := e.control.decided().RoomFor(false, seated, average); seated.Viewers > 0 && (link.Limit == signal.Bitrate || link.Limit == signal.Packets) {
+		room = min(room, max(link.Viewers, seated.Viewers))
+	}
+	return room
+}
+
+// Full returns the limit for which the edge refuses a newcomer like its viewers as full, or nothing if it does not.
+func (e *Edge) Full() signal.Limit {
+	err := e.roomFor(false, average)
+	if refusal := signal.AsRefusal(err); err != nil && refusal.Reason == signal.Full && !refusal.Reserved && refusal.Limit != signal.Estimate {
+		return refusal.Limit
+	}
+	return ""
+}
 
 // unreservedSeats returns the number of viewers at which newcomers of some price would take room that is kept.
 func (e *Edge) unreservedSeats(seated overload.Audience, price overload.Rate) int {

@@ -7,6 +7,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/edge/sender"
 	"spillway.example/spillway/internal/edge/source"
@@ -132,6 +133,9 @@ func (s standby) seat(m backup.Migration) error {
 	v := s.viewer(m)
 	if v.cover.HadBetterAskAgain() {
 		return errors.New("the last edge may have sent the only keyframe for a long time")
+	}
+	if v.sender.Jumps() > lease.MaxJumps {
+		return errors.New("its viewer could not follow another jump of a track's packet indexes")
 	}
 	if partner := e.roster.find(m.Overlap.Partner); partner != nil {
 		v.seating.seat = partner.sharedSeat()

@@ -12,7 +12,7 @@ import (
 type Stats struct {
 	sender.Counts
 	Viewers, Seats     int
-	Leaving            int           // viewers who have been told to open a session at another edge beside this one
+	Leaving            int           // viewers who have been told to open a session at another edge beside this one, or whom a backup may have taken over
 	Lowered            int           // viewers who get less than they asked for, for want of capacity
 	Path               overload.Rate // that sending is held to; infinite where there is no limit
 	Frozen, TooThin    int           // viewers whose main picture stands still; whose link has no room for the lowest layers
@@ -45,20 +45,21 @@ func (e *Edge) Stats() Stats {
 }
 
 // troubled counts the seated viewers whose main picture stands still while its sender sends,
-// those whose link has no room for the lowest layers, and those that are moving to another edge.
+// those whose link has no room for the lowest layers, and those that may have a session at another edge too.
 func (e *Edge) troubled(now mono.Time) (frozen, tooThin, leaving int) {
 	e.roster.each(func(v *viewer) {
 		if !v.seating.seated.Load() {
 			return
 		}
 		health := v.sender.Health(now)
-		if health.FrozenSince != 0 {
+		lapsed := v.cover.Lapsed(now)
+		if health.FrozenSince != 0 && !lapsed {
 			frozen++
 		}
 		if health.TooThin {
 			tooThin++
 		}
-		if health.Leaving {
+		if health.Leaving || lapsed {
 			leaving++
 		}
 	})

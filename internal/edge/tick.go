@@ -94,10 +94,13 @@ func (v *viewer) serve(now mono.Time, conn *transport.Conn) mono.Time {
 // plan has the sender choose the viewer's layers, and acts on the result.
 func (v *viewer) plan(now mono.Time) {
 	planned := v.sender.Plan(now, v.cover.Limits())
+	if planned.First && !v.cover.HasPlaces() {
+		v.edge.register.Announce(v.visit.Visit)
+	}
 	if planned.LacksCodec {
 		v.session.Close() // only its next offer can be told that
 	}
-	if v.visit.retellAbout(now, planned.MainLayer) {
+	if v.visit.retellAbout(now, planned) {
 		v.cover.Changed()
 	}
 	if planned.Switched {

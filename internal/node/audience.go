@@ -35,6 +35,9 @@ func (n *Node) startCounting() error {
 
 // startCollecting has an origin add up the fleet's counts. Any other node may have to keep a copy of them.
 func (n *Node) startCollecting() error {
+	if n.plan.has(fleet.Edge) {
+		n.runUntilClosed(n.collector.KeepAnnouncing)
+	}
 	if n.plan.has(fleet.Origin) {
 		n.runUntilClosed(n.collector.Run)
 		n.runUntilClosed(func(ctx context.Context) { n.collector.KeepMerging(ctx, n.fed) })

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"spillway.example/spillway/internal/control/signal"
@@ -18,12 +19,17 @@ import (
 	counts "spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/sim/simnet"
+	"spillway.example/spillway/lab/link"
 )
 
 func init() {
 	schedules["counts-through-failovers"] = schedule{countsThroughFailovers, 20}
 	schedules["counts-when-full"] = schedule{countsWhenFull, 20}
 	schedules["layers-explained"] = schedule{layersExplained, 20}
+	schedules["counts-end-with-the-broadcast"] = schedule{countsEndWithTheBroadcast, 6}
+	schedules["counts-as-an-edge-wakes"] = schedule{countsAsAnEdgeWakes, 10}
+	schedules["status-of-a-full-link"] = schedule{statusOfAFullLink, 6}
+	schedules["line-of-a-narrowed-link"] = schedule{lineOfANarrowedLink, 6}
 }
 
 func (w *world) token(holder string, action token.Action) string {
@@ -171,4 +177,82 @@ func layersExplained(w *world) {
 	if 2*(given[counts.EdgeLoad]+given[counts.Switching]) <= lowered {
 		w.failf("%d viewers lack the best layer, and the edge explains %v", lowered, given)
 	}
+}
+
+// countsEndWithTheBroadcast has viewers stay connected after the last sender has left, through their edge's death, and until the next sender.
+func countsEndWithTheBroadcast(w *world) {
+	w.startMigrating(3, w.withSpares)
+	crowd := w.seatOn(w.edges[0], between(w, 1, 6))
+	figures := func() counts.Broadcast {
+		return must(w.operator(w.origins[0]).Broadcast(context.Background(), broadcast))
+	}
+	left := now()
+	w.sender.leave()
+	time.Sleep(8 * time.Second)
+	ended := figures()
+	w.kill(w.edges[0])
+	time.Sleep(between(w, 5*time.Second, 20*time.Second))
+	w.expectCount("viewers of an ended broadcast", float64(figures().Viewers), 0, 0)
+	w.expectCount("seconds watched", figures().WatchSeconds, ended.WatchSeconds, 0)
+	w.skipped = now() - left
+	w.publish("")
+	time.Sleep(resumeWithin)
+	w.expectCount("viewers", float64(figures().Viewers), float64(len(crowd)), 0)
+	w.expectCount("sessions", float64(figures().Sessions), float64(len(crowd)), 0)
+}
+
+// countsAsAnEdgeWakes has a paused edge find the operator's question waiting, and yet to learn that its sessions have migrated.
+func countsAsAnEdgeWakes(w *world) {
+	w.startMigrating(3)
+	crowd, operator := w.seatOn(w.edges[0], between(w, 2, 8)), w.operator(w.origins[0])
+	resume := w.pause(w.edges[0])
+	time.Sleep(between(w, 1500*time.Millisecond, 4*time.Second))
+	time.AfterFunc(between(w, 10*time.Millisecond, 200*time.Millisecond), resume)
+	for range 10 {
+		w.expectCount("viewers in its status", float64(must(operator.Fleet(context.Background())).Totals.Viewers), float64(len(crowd)), 0)
+	}
+	time.Sleep(2 * time.Second)
+}
+
+// statusOfAFullLink has more viewers come than a stated link carries, at an edge with seats for all.
+func statusOfAFullLink(w *world) {
+	crowd := w.arrive(w.startSmall(statedBits, 1)*between(w, 5, 8), 4*time.Second)
+	time.Sleep(15 * time.Second)
+	view, seated := must(w.operator(w.origins[0]).Fleet(context.Background())), float64(len(crowd.watchingAt(now())))
+	if view.Totals.Refusals[signal.Full] == 0 || view.Nodes[len(view.Nodes)-1].Full == "" {
+		w.failf("the edge is not shown as full: %+v", view.Nodes)
+	}
+	w.expectCount("seats in service", float64(view.Totals.InService()), seated, seated/10)
+}
+
+// lineOfANarrowedLink has one of two viewers' links narrow for a while, long before both leave.
+func lineOfANarrowedLink(w *world) {
+	log := filepath.Join(newDirectory(), "sessions")
+	w.configure = func(_ *server, config *node.Config) { config.SessionLog = log }
+	w.startMigrating(1, func(l *layout) {
+		l.stream = stream{frameRate: 30, bitrates: [...]int{300_000, 1_000_000, 2_500_000}}
+		l.sound, l.feedback, l.deaf = false, 100*time.Millisecond, false
+	})
+	crowd := w.arrive(2, time.Second)
+	poor, lasting := crowd[1], between(w, 10*time.Second, 30*time.Second) // the first is a witness, which may lose nothing
+	poor.stock, poor.browser, crowd[0].browser = true, true, true
+	mile := poor.behind(link.Settings{})
+	time.Sleep(10 * time.Second)
+	mile.set(link.Settings{Rate: link.Rate(between(w, 450, 900)) * link.Kbit, Queue: 200 * time.Millisecond})
+	time.Sleep(lasting)
+	mile.set(link.Settings{})
+	time.Sleep(time.Minute)
+	w.leave(crowd)
+	time.Sleep(5 * time.Second)
+	for line := range bytes.Lines(must(os.ReadFile(log))) {
+		var s counts.Session
+		limited := must(&s, json.Unmarshal(line, &s)).LimitedSeconds[counts.ThinLink]
+		told := s.Streams[0].Why == counts.ThinLink && s.Loss > 0 && s.Freezes > 0 && limited > lasting.Seconds()/2
+		spared := s.Streams[0].Why == counts.Best && s.Loss == 0 && s.Freezes == 0 && limited == 0
+		if isPoor := strings.HasPrefix(s.Address, poor.machine.Addr().String()+":"); isPoor && !told || !isPoor && !spared {
+			w.failf("after %v on a narrow link at %v, a line says %s", lasting, poor.machine.Addr(), line)
+		}
+		w.log.Info(string(line))
+	}
+	w.viewers = crowd[:1] // the promises do not hold on the other's link
 }

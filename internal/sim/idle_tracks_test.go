@@ -18,6 +18,8 @@ func init() {
 	schedules["migrate-with-sound-alone"] = schedule{migrateWithSoundAlone, 4}
 	schedules["migrate-after-a-rest"] = schedule{migrateAfterARest, 4}
 	schedules["migrate-after-a-brief-unmute"] = schedule{migrateAfterABriefUnmute, 10}
+	schedules["a-track-twice-wakes-as-its-edge-dies"] = schedule{soundTwiceWakesAsItsEdgeDies, 20}
+	schedules["a-track-runs-out-of-jumps"] = schedule{soundRunsOutOfJumps, 10}
 	addKnownIssue("four-crashes-without-a-picture", fourCrashesWithoutAPicture, `was not taken over`)
 }
 
@@ -146,4 +148,52 @@ func fourCrashesWithoutAPicture(w *world) {
 func (w *world) crashSoon(v *watcher) {
 	time.Sleep(between(w, 0, oneOf(w, 100*time.Millisecond, time.Second)))
 	w.crashInTurn(v, 1)
+}
+
+// soundTwiceWakesAsItsEdgeDies kills each edge just after a resting sound has woken, and been muted again before it has carried a packet.
+func soundTwiceWakesAsItsEdgeDies(w *world) {
+	w.startMigrating(3, func(l *layout) { l.doors = 1 })
+	v := w.seatOn(w.edges[0], 1)[0]
+	w.expectReadableIndexes()
+	time.Sleep(time.Second)
+	choose := w.chooser(v)
+	choose(`{"mute":[true]}`)
+	time.Sleep(2 * time.Second)
+	w.crashInTurn(v, lease.MaxJumps-1)
+	for range 2 {
+		choose(`{"mute":[false]}`)
+		choose(`{"mute":[true]}`)
+		time.Sleep(60 * time.Millisecond)
+		w.crashInTurn(v, 1)
+	}
+	choose(`{"mute":[false]}`)
+	time.Sleep(2 * time.Second)
+	w.expectGaps(audience{v}, now()-time.Second, videoGap, bystanderGap)
+}
+
+// soundRunsOutOfJumps has a resting sound wake just before each of two crashes, and never play for long enough that its jumps are forgotten.
+// For all that the backup knows, the viewer could not follow another, so it must be told that its session is over.
+func soundRunsOutOfJumps(w *world) {
+	w.startMigrating(3, func(l *layout) { l.doors = 1 })
+	v := w.seatOn(w.edges[0], 1)[0]
+	w.expectReadableIndexes()
+	choose := w.chooser(v)
+	choose(`{"mute":[true]}`)
+	time.Sleep(2 * time.Second)
+	w.crashInTurn(v, lease.MaxJumps-1)
+	wakeAndCrash := func() (restart func()) {
+		choose(`{"mute":[false]}`)
+		time.Sleep(between(w, 60*time.Millisecond, 200*time.Millisecond))
+		return w.kill(w.edge(v.edgeAt(now())))
+	}
+	restart, migrations := wakeAndCrash(), len(v.migrations)
+	w.waitOut(audience{v}, resumeWithin, "was not taken over", func(v *watcher) bool { return len(v.migrations) == migrations })
+	choose(`{"mute":[true]}`)
+	restart()
+	time.Sleep(12 * time.Second)
+	wakeAndCrash()
+	killed := now()
+	time.Sleep(time.Second)
+	w.expect(audience{v}, 0, "was not told", func(v *watcher) bool { return v.offersIn(since(killed)) == 0 })
+	w.viewers = nil // it is promised no migration
 }

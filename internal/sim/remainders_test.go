@@ -5,23 +5,18 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/control/affinity"
-	"spillway.example/spillway/internal/edge/lease"
 )
 
 // These schedules bring about what is left of bugs that are partly fixed.
 func init() {
 	addKnownIssue("a-long-burst-ends-a-handshake", longBurstInAHandshake, `left a healthy edge in the handshake`)
-	addKnownIssue("a-track-twice-wakes-as-its-edge-dies", soundTwiceWakesAsItsEdgeDies, `an SSRC went from`)
-	addKnownIssue("newcomers-who-connect-hide-a-cut", edgeIsHeardByHalfOfItsNewcomers, `had neither video nor an alert`)
-	sideEffects["newcomers-who-connect-hide-a-cut"] = lateStart
 	addKnownIssue("a-small-stream-reaches-a-fourth-edge", smallAudienceComesAtOnce, `although three have seats for all`)
 	addKnownIssue("a-nat-bars-a-late-backup", backupIsAwayAsAViewerJoinsThroughANAT, `had no video`)
 	sideEffects["a-nat-bars-a-late-backup"] = longGap
 
-	// Only about two seeds in three show these.
-	for _, name := range []string{"a-track-twice-wakes-as-its-edge-dies", "a-small-stream-reaches-a-fourth-edge"} {
-		knownIssues[name] = knownIssue{name, knownIssues[name].reason, 1, 40}
-	}
+	// Only about two seeds in three show this.
+	const name = "a-small-stream-reaches-a-fourth-edge"
+	knownIssues[name] = knownIssue{name, knownIssues[name].reason, 1, 40}
 }
 
 // backupIsAwayAsAViewerJoinsThroughANAT has a NAT give each peer another port. An edge learns its own only from the viewer's packets.
@@ -52,42 +47,6 @@ func longBurstInAHandshake(w *world) {
 	}
 	time.Sleep(resumeWithin)
 	w.expect(crowd, 0, "left a healthy edge in the handshake", func(v *watcher) bool { return len(v.sessions) > 1 })
-}
-
-// soundTwiceWakesAsItsEdgeDies kills each edge once it has told its backups that a resting sound is awake, and before it has sent any.
-func soundTwiceWakesAsItsEdgeDies(w *world) {
-	w.startMigrating(3, func(l *layout) { l.doors = 1 })
-	v := w.seatOn(w.edges[0], 1)[0]
-	w.expectReadableIndexes()
-	time.Sleep(time.Second)
-	choose := w.chooser(v)
-	choose(`{"mute":[true]}`)
-	time.Sleep(2 * time.Second)
-	w.crashInTurn(v, lease.MaxJumps-1)
-	for range 2 {
-		choose(`{"mute":[false]}`)
-		choose(`{"mute":[true]}`)
-		time.Sleep(60 * time.Millisecond)
-		w.crashInTurn(v, 1)
-	}
-	choose(`{"mute":[false]}`)
-	time.Sleep(2 * time.Second)
-}
-
-// edgeIsHeardByHalfOfItsNewcomers loses an edge's packets to every other viewer. Each of the rest clears its count of failed handshakes.
-func edgeIsHeardByHalfOfItsNewcomers(w *world) {
-	w.startMigrating(3)
-	edge := w.edges[0]
-	w.network.Dropped = func(from, to netip.AddrPort) bool {
-		return from.Addr() == edge.addr && w.watching[to.Addr()] && to.Addr().As4()[3]%2 == 0
-	}
-	w.fail(edge, "is heard by half of the viewers", func() {})
-	for range 16 {
-		w.seatStock(3, w.edges[1:])
-	}
-	time.Sleep(startWithin)
-	// A cut from all newcomers is noticed at the fifth.
-	w.expect(w.viewers, 5/float64(len(w.viewers)), "had neither video nor an alert", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
 }
 
 // smallAudienceComesAtOnce has a few viewers come faster than their home edges admit them.

@@ -8,7 +8,7 @@ import (
 
 // These schedules each bring about some trouble for one stock client.
 func init() {
-	addKnownIssue("a-lost-session-is-not-counted", sessionDiesBeforeItIsCounted, `the fleet counts 1.0 sessions`)
+	schedules["totals-count-a-lost-session"] = schedule{sessionDiesBeforeItIsCounted, 6}
 	schedules["totals-count-a-young-session"] = schedule{edgeDiesBeforeCountingASession, 6}
 	schedules["unheard-stock-client"] = schedule{stockClientLosesItsFeedback, 6}
 }

@@ -11,10 +11,9 @@ import (
 
 func init() {
 	schedules["migrate-from-an-edge-that-few-hear"] = schedule{func(w *world) { oneViewerHearsTheEdge(w, between(w, 2, 12)) }, 4}
-	schedules["only-newcomers-cannot-hear-the-edge"] = schedule{func(w *world) { oneViewerHearsTheEdge(w, 1) }, 0}
+	schedules["only-newcomers-cannot-hear-the-edge"] = schedule{func(w *world) { oneViewerHearsTheEdge(w, 1) }, 4}
+	schedules["half-the-newcomers-cannot-hear-the-edge"] = schedule{edgeIsHeardByHalfOfItsNewcomers, 4}
 	schedules["viewers-own-outages-blame-no-edge"] = schedule{outagesBlameNoEdge, 4}
-	knownIssues["first-unhearing-newcomers-wait"] = knownIssue{"only-newcomers-cannot-hear-the-edge", `had neither video nor an alert: [1-4] of 60`, 1, 3}
-	sideEffects["only-newcomers-cannot-hear-the-edge"] = lateStart
 }
 
 // warnsOfReach reports whether the operator is told that viewers fail to connect to an edge.
@@ -73,4 +72,19 @@ func outagesBlameNoEdge(w *world) {
 		w.failf("the edge is blamed: it got %d newcomers", len(sent))
 	}
 	w.viewers = slices.Concat(crowd[:1], newcomers) // P6 does not hold on the others' links
+}
+
+// edgeIsHeardByHalfOfItsNewcomers loses an edge's packets to every other viewer. Each of the rest clears its count of failed handshakes.
+func edgeIsHeardByHalfOfItsNewcomers(w *world) {
+	w.startMigrating(3)
+	edge := w.edges[0]
+	w.network.Dropped = func(from, to netip.AddrPort) bool {
+		return from.Addr() == edge.addr && w.watching[to.Addr()] && to.Addr().As4()[3]%2 == 0
+	}
+	w.fail(edge, "is heard by half of the viewers", func() {})
+	for range 16 {
+		w.seatStock(3, w.edges[1:])
+	}
+	time.Sleep(startWithin)
+	w.expect(w.viewers, 0, "had neither video nor an alert", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
 }

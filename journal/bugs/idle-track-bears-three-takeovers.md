@@ -32,6 +32,14 @@ That, and the packets for the other SSRCs, now follow the second takeover, while
 
 **Review.** A model reviewer who did not write the change read the changed schedules. Both expected failures became checks that must pass, with the same faults and limits. The check of repairs in `migrateCrashesInTurn` only moved into a helper.
 
-**A track that twice wakes.** Jumps are counted for the session, and not for each track. A rested track has room for one more. If it twice wakes and loses its edge before it has carried a packet, the viewer can no longer decrypt it. `TestKnownIssues/a-track-twice-wakes-as-its-edge-dies` shows that, in 14 seeds of 20.
+**A track that twice woke** and lost its edge before it had carried a packet could no longer be decrypted, in 14 seeds of 20. Jumps were counted for the session, and every waking track was taken to have had two.
+Each track now has its own count, which it keeps through a rest. The count travels in the same state as the news of its waking; the session's count travels apart, and could come later.
+A backup that would make a track jump a fourth time ends the session with a goodbye instead, so that its player can ask again.
 
-**After a rollback** (final-3, found by a model tester of the fix; open, with no test). A track that already rests stays at rest when an edge goes back to 0.7.0. After two takeovers by that edge, 8 of 8 viewers got no video of it, although they counted as covered. Without resting, they lost the whole session. No fix was tried. The jumps are made by 0.7.0's own program, which cannot run in virtual time.
+That alone ended the session in the same 14 seeds. So audio that is short of jumps now goes to rest in the same change that mutes it, and no backup makes it jump in vain.
+`a-track-twice-wakes-as-its-edge-dies` then keeps its session and its audio. `a-track-runs-out-of-jumps` and `TestATracksJumpsAreCountedThroughItsRests` cover the ending and the count.
+An edge of 0.7.1 drops the counts, so a session that passes through one is taken to have two for each resting track, as before.
+
+Not tried: a padding packet on every idle SSRC after each takeover. It would make resting needless, but each kind of player must first be shown to take padding on an audio track.
+
+The guard for edges of 0.7.0 (redo-2) and its test have been deleted, since that release shares no fleet with this one.

@@ -2,7 +2,7 @@
 
 Ids: book4-4
 
-State: partly fixed
+State: fixed
 Found by: a model tester who checked its record of clients against the promises
 
 **How it showed.** An edge lost UDP to its viewers while one watched over TCP, or lost its route to all but one. Twelve of 12 stock viewers were dark for good, and doors sent 18 of 30 newcomers to that edge.
@@ -17,8 +17,11 @@ Handshakes that reach a backup but not the edge have a count of their own, which
 **A try that fell short.** At first only aborted handshakes were counted. If the cut was only from the edge to the viewers, their checks still arrived, so none was aborted: 48 to 59 of 60 simulated newcomers had neither video nor an alert.
 Now a handshake counts once its client has ignored the edge's checks, and so does each unreached viewer whom a backup takes. After one such viewer, or five such handshakes, they are aborted. A stock client whose handshake takes over 1.5 s is therefore sent checks at a healthy edge too.
 
-**The limits that remain.** If such a cut strands no seated viewer, the first four newcomers look like slow ones, and get their alert late or never. `only-newcomers-cannot-hear-the-edge` is the expected failure.
-Each newcomer who connects over UDP clears the count, so an edge that many can still reach keeps getting the others too. `TestKnownIssues/newcomers-who-connect-hide-a-cut` shows that in 20 seeds of 20, with 6 to 17 of 48 newcomers left without video or an alert.
+**A deadline for each handshake.** That count left two holes. The first four newcomers looked like slow ones, and each newcomer who connected cleared the count, so 6 to 17 of 48 had neither video nor an alert.
+But a handshake carries its own evidence: a client sends no DTLS until it has heard the edge. One that a backup has heard for 2 s, and that has sent no DTLS and answered no check, is now aborted whatever the others do.
+One that has heard the edge before has 4 s from its last answer, since it is more likely on a slow link; before, it had no deadline. The count only shortens that to 2 s, and still steers doors and raises the warning.
+A stock client with a round trip of over 2 s is now aborted, where it could connect before.
+`only-newcomers-cannot-hear-the-edge` and `half-the-newcomers-cannot-hear-the-edge` were the expected failures. The second allowed five unserved newcomers, and now allows none.
 
 **Test.** `migrate-from-an-edge-that-few-reach` in `internal/sim` failed 10 of 10 seeds without the fix, and passes 20 with it. `migrate-no-bad-viewer` shows that a viewer's own outage still moves nobody.
 `migrate-from-an-edge-that-few-hear` has the cut in one direction. In `viewers-own-outages-blame-no-edge`, 19 of an edge's 20 viewers vanish or lose their links for 2 to 5 s: nobody migrates, the edge still gets newcomers, and no warning is left.

@@ -192,17 +192,12 @@ func (c *Cover) ForgetJumps(now mono.Time) {
 	c.changeLineup(func(l *lineup) { l.Failures = 0 })
 }
 
-// RecallJumps undoes ForgetJumps for a track that wakes. It was put to rest when the jumps had added up.
-func (c *Cover) RecallJumps(now mono.Time) {
-	c.jumps, c.upkeepAt = max(c.jumps, lease.MaxJumps-1), min(c.upkeepAt, now.Add(upkeepInterval))
-	c.changeLineup(func(l *lineup) { l.Failures = max(l.Failures, lease.MaxJumps-1) })
-}
-
-// MayRest reports false if the fleet has lately had an edge of release 0.7.0, which would make a resting track jump.
-func (c *Cover) MayRest(now mono.Time) bool {
-	const returnsWithin = 10 * time.Minute
-	calledAt := mono.Time(c.leases.service.oldCallAt.Load())
-	return calledAt == 0 || now.Sub(calledAt) > returnsWithin
+// RecallJumps undoes ForgetJumps for a track that was put to rest with so many, and has woken.
+func (c *Cover) RecallJumps(now mono.Time, jumps uint8) {
+	if jumps > c.jumps {
+		c.jumps, c.upkeepAt = jumps, min(c.upkeepAt, now.Add(upkeepInterval))
+		c.changeLineup(func(l *lineup) { l.Failures = max(l.Failures, int(jumps)) })
+	}
 }
 
 // changeLineup has the Service make a change soon.
@@ -224,6 +219,17 @@ func (c *Cover) Waking(now mono.Time) bool {
 
 // HasPlaces reports whether the session's client knows of other edges. Any goroutine may call it.
 func (c *Cover) HasPlaces() bool { return c.owned() != nil }
+
+// Lapsed reports whether a term has ended with a backup that could take the session over. Any goroutine may call it.
+func (c *Cover) Lapsed(now mono.Time) bool {
+	owned := c.owned()
+	for r := 0; owned != nil && r < lease.MaxBackups; r++ {
+		if b := owned.leased[r].Load(); b != nil && now >= mono.Time(b.pact.until.Load()) {
+			return true
+		}
+	}
+	return false
+}
 
 // owned returns the Service's record of the session, or nil if the session has no backups.
 func (c *Cover) owned() *session {

@@ -224,11 +224,13 @@ type Stream struct {
 	Place        cache.Place
 	Video, Audio egress.Numbers
 	Timestamps   []uint32 `codec:",omitempty"` // of the last video frames, newest first, for the backup to repair; only in a hand-over
-	Carried      int      // how many layers, from the lowest, the viewer's link has been carrying. Release 0.7.0 leaves it zero
+	Carried      int      // how many layers, from the lowest, the viewer's link has been carrying
 
 	// The owner uses no index of a track that rests, until its backups have a later State.
 	VideoRests, AudioRests bool
 
 	// Earlier goes on from Timestamps where frames have been passed over. The two are a cache.Recent.
 	Earlier []cache.SentFrame `codec:",omitempty"`
+	// VideoJumps and AudioJumps count the takeovers since the viewer is known to have had a packet on each of the track's SSRCs. Release 0.7.1 leaves them zero.
+	VideoJumps, AudioJumps uint8 `codec:",omitempty"`
 }

@@ -3,9 +3,6 @@ package backup
 import (
 	"slices"
 	"testing"
-	"time"
-
-	"spillway.example/spillway/internal/base/mono"
 )
 
 func TestALateCallIsIgnoredAndLostNewsIsRepeated(t *testing.T) {
@@ -24,18 +21,5 @@ func TestALateCallIsIgnoredAndLostNewsIsRepeated(t *testing.T) {
 	}
 	if news := call(4, 3).Reached; len(news) > 0 {
 		t.Errorf("news that was read is repeated: %v", news)
-	}
-}
-
-func TestNoTrackRestsBesideAnEdgeThatWouldMakeItJump(t *testing.T) {
-	var cover Cover
-	service := New(Config{})
-	defer service.Close()
-	cover.Init(service)
-	if service.Exchange(t.Context(), Request{From: 1, Serial: 1}); !cover.MayRest(mono.Now()) {
-		t.Error("a call of this release keeps tracks awake")
-	}
-	if service.Exchange(t.Context(), Request{From: 3}); cover.MayRest(mono.Now()) || !cover.MayRest(mono.Now().Add(time.Hour)) {
-		t.Error("a call of release 0.7.0 must keep tracks awake, but not for ever")
 	}
 }

@@ -46,7 +46,6 @@ type Service struct {
 	tasks  mailbox.Box[func()] // from shards, to be run under the lock
 
 	takenOver, handedOver atomic.Int64
-	oldCallAt             atomic.Int64 // when an edge of release 0.7.0 last called
 
 	mu       sync.Mutex
 	clock    runningClock
@@ -149,9 +148,6 @@ func (s *Service) Exchange(connection context.Context, request Request) Reply {
 	reply := Reply{Process: s.self, Verdicts: make([]Verdict, len(request.Proposals))}
 	if s.edge != nil {
 		reply.Condition = s.edge.Condition()
-	}
-	if request.Serial == 0 {
-		s.oldCallAt.Store(int64(mono.Now()))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

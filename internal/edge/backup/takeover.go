@@ -44,6 +44,7 @@ type Migration struct {
 	Promised     bool           // this edge has promised it a seat
 	Viewer       netip.AddrPort // where the last owner reached the viewer; zero if that is not known
 	Renomination uint32         // the round for transport.Session.Renominate
+	Failures     int            // as the Lineup has them, with this takeover
 	HasTaker     bool           // a later backup, at which the session could stay, has a feed and room
 
 	service     *Service
@@ -85,7 +86,7 @@ func (s *Service) migration(w *ward, stoppedAt mono.Time, handedOver bool) *Migr
 	owned := s.newSession(w.description, l)
 	s.arriving[w.id.Session] = w
 	m := &Migration{Sealed: lease.Past(w.latest.Limit), StoppedAt: stoppedAt, StatedAt: w.notedAt, HandedOver: handedOver, Viewer: w.latest.Path.Peer, service: s, session: owned, ward: w}
-	m.Promised = s.promised(mono.Now(), w.id)
+	m.Promised, m.Failures = s.promised(mono.Now(), w.id), l.Failures
 	if m.Renomination = l.Renominations; w.paths == nil {
 		m.passOnUntil = mono.Now().Add(passOnWithin)
 	}

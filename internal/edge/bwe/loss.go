@@ -19,9 +19,12 @@ const (
 type lossMeter struct {
 	packets, lost float32
 	lostAt        mono.Time // the latest loss; zero if there has been none
+
+	untakenPackets, untakenLost int32 // see TakeReported
 }
 
 func (m *lossMeter) add(now mono.Time, packets, lost int32) {
+	m.untakenPackets, m.untakenLost = m.untakenPackets+packets, m.untakenLost+lost
 	if lost > 0 {
 		if now.Sub(m.lostAt) > lossMemory {
 			m.lost = 0
@@ -46,4 +49,12 @@ func (l *Link) ReportedLoss(now mono.Time, fractionLost uint8) {
 	if l.feedbackAt == 0 || now.Sub(l.feedbackAt) > feedbackTimeout {
 		l.loss.add(now, reportPackets, int32(fractionLost))
 	}
+}
+
+// TakeReported returns the share of lost packets in the reports since the last call, and false if there have been none.
+func (l *Link) TakeReported() (share float64, ok bool) {
+	m := &l.loss
+	share, ok = float64(m.untakenLost)/float64(max(m.untakenPackets, 1)), m.untakenPackets > 0
+	m.untakenPackets, m.untakenLost = 0, 0
+	return share, ok
 }

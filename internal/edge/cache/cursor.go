@@ -71,6 +71,7 @@ type Cursor struct {
 	caughtUp bool                  // since it opened the picture, it has taken a frame that was live, or a keyframe that came later
 	skipping bool                  // it has given up the rest of the group
 	skipAt   mono.Time             // when it did
+	skipped  media.Position        // see TakeSkipped
 
 	handOver media.Position // another edge sends from the first keyframe after this
 	stop     media.Position // that keyframe
@@ -247,6 +248,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	}
 	if f.Key {
 		c.begun, c.name = true, f.Publication.Name
+		c.noteSkip(f)
 	}
 	if c.vital(f.Frame) {
 		c.anchor = f.Position

@@ -196,3 +196,19 @@ func (c *Cursor) tooMuch(layer *Track) bool { return c.target != nil && c.target
 func (c *Cursor) CanFall() bool {
 	return c.track != nil && c.tooMuch(c.track) && c.target.keyAfter(c.position) != nil
 }
+
+// noteSkip adds up the frames that a viewer who was live passes over in going on at a keyframe.
+func (c *Cursor) noteSkip(key *Frame) {
+	if c.track == nil || !c.caughtUp {
+		return
+	}
+	if first := c.track.at(c.next); first != nil {
+		c.skipped += max(key.Position-first.Position, 0)
+	}
+}
+
+// TakeSkipped returns how much of the picture has been given up since the last call.
+func (c *Cursor) TakeSkipped() (skipped time.Duration) {
+	skipped, c.skipped = c.skipped.Duration(), 0
+	return skipped
+}

@@ -143,8 +143,14 @@ func (c *Cover) Inherited() bool { return c.inherited }
 // HasPlaces reports whether the session's client knows of other edges. Any goroutine may call it.
 func (c *Cover) HasPlaces() bool { return c.backups.HasPlaces() }
 
+// Lapsed reports whether a backup may have taken the session over by now. Any goroutine may call it.
+func (c *Cover) Lapsed(now mono.Time) bool { return c.backups.Lapsed(now) }
+
 // Connect is called in the session's first tick.
-func (c *Cover) Connect(now mono.Time, conn *transport.Conn) { c.conn, c.connectedAt = conn, now }
+func (c *Cover) Connect(now mono.Time, conn *transport.Conn) {
+	c.conn, c.connectedAt = conn, now
+	c.backups.RecallJumps(now, c.sender.Jumps()) // the last edge may have failed just as a track woke
+}
 
 // Prefetch starts loading what a tick will touch.
 func (c *Cover) Prefetch() { prefetch.Until(c, &c.changes) }

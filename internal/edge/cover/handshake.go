@@ -5,6 +5,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/liveness"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -20,6 +21,8 @@ const (
 	longestHold = 1500 * time.Millisecond
 	// bypassedAfter is how long a client may reach a backup and not its own edge. That too leaves time to tell it within 3 s.
 	bypassedAfter = 2 * time.Second
+	// One that has heard the edge before is more likely on a slow or lossy link, and has slowAfter.
+	slowAfter = 2 * bypassedAfter
 )
 
 // holdHandshake keeps the client from connecting until finishHandshake lets it.
@@ -51,20 +54,27 @@ func (c *Cover) finishHandshake(now mono.Time, right backup.Right) bool {
 	return false
 }
 
-// AbortIfBypassed has the backups abort the handshake of a stock client that reaches them, and not this edge. It would otherwise wait for 15 s or more.
-// One whose checks arrive may only be slow, unless others have failed too and it ignores the edge's own. Any goroutine may call it.
+// AbortIfBypassed has the backups abort the handshake of a stock client that reaches them, and shows no sign of hearing this edge.
+// It would otherwise wait for 15 s or more. Each handshake has a deadline of its own, whatever becomes of the others. Any goroutine may call it.
 func (c *Cover) AbortIfBypassed(now mono.Time, session *transport.Session) {
-	switch heardFor := c.backups.HeardElsewhereFor(now); {
-	case c.overlaps, heardFor == 0, session.AnsweredAt() != 0:
-	case heardFor < bypassedAfter:
-		session.CheckInHandshake()
-	default:
-		if !c.bypassed.Swap(true) {
-			c.shared.Newcomers.Miss(now)
-		}
-		if !session.Checked() || c.shared.Reach.SeemsCutOff(now) || c.shared.Newcomers.SeemsCutOff(now) {
-			c.backups.Abort()
-			session.Close()
-		}
+	unheardFor, answeredAt := c.backups.HeardElsewhereFor(now), session.AnsweredAt()
+	if answeredAt != 0 {
+		unheardFor = min(unheardFor, now.Sub(answeredAt))
 	}
+	if c.overlaps || unheardFor < liveness.CheckAfter {
+		return
+	}
+	if unheardFor >= bypassedAfter && !c.bypassed.Swap(true) {
+		c.shared.Newcomers.Miss(now)
+	}
+	deadline := bypassedAfter
+	if (answeredAt != 0 || session.Shaking()) && !c.shared.Reach.SeemsCutOff(now) && !c.shared.Newcomers.SeemsCutOff(now) {
+		deadline = slowAfter
+	}
+	if unheardFor < deadline {
+		session.CheckInHandshake()
+		return
+	}
+	c.backups.Abort()
+	session.Close()
 }

@@ -9,12 +9,11 @@ func (c *Cover) relieveSSRCs(now mono.Time) {
 		return
 	}
 	if c.exercises == rounds {
+		c.sender.ForgetJumps()
 		c.backups.ForgetJumps(now)
 		return
 	}
-	if c.backups.MayRest(now) {
-		c.note(c.sender.RestIdleTracks(now))
-	}
+	c.note(c.sender.RestIdleTracks(now))
 	if c.sender.ExerciseSSRCs(now) {
 		c.exercises++
 	}
@@ -24,7 +23,7 @@ func (c *Cover) relieveSSRCs(now mono.Time) {
 func (c *Cover) wakeTracks(now mono.Time) {
 	if c.sender.WakeTracks(now) {
 		c.exercises = 0
-		c.backups.RecallJumps(now) // the track has yet to follow those from before its rest
+		c.backups.RecallJumps(now, c.sender.Jumps()) // the track has yet to follow those from before its rest
 		c.backups.Outdated()
 	}
 }

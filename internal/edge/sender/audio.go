@@ -26,6 +26,7 @@ type sound struct {
 	served mono.Time      // when a packet last left
 	raised mono.Time      // when it last got more copies
 	resent *repair.Resent // nil until the viewer first asks for a packet again
+	jumps  uint8          // as backup.Stream has them
 	rests  bool           // see jumps.go
 }
 

@@ -4,6 +4,8 @@ import (
 	"math"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/cache"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/audience"
 )
 
@@ -25,6 +27,9 @@ func (tx *Sender) Detail(now mono.Time, limits Limits) (detail audience.Detail) 
 			described.Layer, described.Layers = s.frames.Rank(), len(p.Layers())
 			described.Why = tx.explainLayer(now, s, described.Layer, described.Layers, limits)
 		}
+		if s == tx.main() {
+			detail.Main = i
+		}
 		detail.Streams = append(detail.Streams, described)
 	}
 	return detail
@@ -33,7 +38,7 @@ func (tx *Sender) Detail(now mono.Time, limits Limits) (detail audience.Detail) 
 // explainLayer names the limit in Plan that keeps a stream from a higher layer.
 func (tx *Sender) explainLayer(now mono.Time, s *stream, rank, layers int, limits Limits) audience.Why {
 	canRise := func(lowered int) bool {
-		choices := s.choices(nil, now, lowered)
+		choices := s.choices(make([]*cache.Track, 0, media.MaxLayers), now, lowered)
 		return len(choices) > 0 && choices[len(choices)-1] != s.frames.Layer()
 	}
 	switch {

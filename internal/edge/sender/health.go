@@ -1,11 +1,14 @@
 package sender
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/bwe"
+	"spillway.example/spillway/internal/edge/source"
+	"spillway.example/spillway/internal/ops/audience"
 )
 
 const (
@@ -28,6 +31,11 @@ type health struct {
 	// mainLayer is as of plannedAt, when the viewer's layers were last chosen.
 	mainLayer sharedLayer
 	plannedAt atomic.Int64
+	// limit is the place in audience.Limits of what kept the main picture from a higher layer then, or -1.
+	limit atomic.Int32
+	// idle is set if none of the viewer's streams had had a sender for OffAirAfter by then. The shard keeps in liveAt when one last had.
+	idle   atomic.Bool
+	liveAt mono.Time
 	// senderSilentAt is when the main picture's sender was last found silent. Only the shard uses it.
 	senderSilentAt mono.Time
 }
@@ -69,7 +77,7 @@ func (tx *Sender) notePictureLost(now mono.Time, s *stream) {
 }
 
 // noteHealth takes the main picture, and the demands and budget that layers have just been chosen by.
-func (tx *Sender) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, budget int) {
+func (tx *Sender) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, budget int, limits Limits) {
 	var frozenAt mono.Time
 	lowest := 0
 	if p := main.frames.Publication(); p == nil || now.Sub(p.LiveAt()) >= frozenAfter {
@@ -86,19 +94,50 @@ func (tx *Sender) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, 
 	}
 	tx.health.frozenAt.Store(int64(frozenAt))
 	tx.health.mainLayer.store(main.rank, main.place == 1)
+	tx.noteLimit(now, main, limits)
+	tx.noteSenders(now)
 	tx.health.plannedAt.Store(int64(now))
+	if share, ok := tx.link.TakeReported(); ok {
+		tx.quality.noteLoss(share)
+	}
 	if tx.link.Loss(now) > hopelessLoss {
 		tx.health.brokenTill.Store(int64(now.Add(frozenAfter)))
 	}
 	tx.health.tooThin.Store(budget < lowest && tx.link.Budget(now) > 0)
 }
 
+func (tx *Sender) noteLimit(now mono.Time, main *stream, limits Limits) {
+	limit := int32(-1)
+	if p := main.frames.Publication(); p != nil {
+		limit = int32(slices.Index(audience.Limits[:], tx.explainLayer(now, main, main.frames.Rank(), len(p.Layers()), limits)))
+	}
+	if limit != tx.health.limit.Load() {
+		tx.health.limit.Store(limit)
+	}
+}
+
+// noteSenders finds out whether the viewer has anything to watch. A paused sender still has its publication, and a change of senders is no end.
+func (tx *Sender) noteSenders(now mono.Time) {
+	h := &tx.health
+	for i := range tx.streams {
+		if tx.streams[i].frames.Publication() != nil {
+			h.liveAt = now
+		}
+	}
+	if idle := now.Sub(h.liveAt) >= source.OffAirAfter; idle != h.idle.Load() {
+		h.idle.Store(idle)
+	}
+}
+
 // Health is how a viewer fares.
 type Health struct {
-	FrozenSince mono.Time     // zero unless its main picture is known to be frozen
-	PlannedAt   mono.Time     // when its layers were last chosen; zero if they never were
-	Layer       int           // of its main picture as of then, or -1
-	OnBest      bool          // that is its sender's best
+	FrozenSince mono.Time // zero unless its main picture is known to be frozen
+	PlannedAt   mono.Time // when its layers were last chosen; zero if they never were
+	Layer       int       // of its main picture as of then, or -1
+	OnBest      bool      // that is its sender's best
+	Limit       int       // the place in audience.Limits of what keeps it from a higher layer, or -1
+	Idle        bool      // nobody sends any of its streams
+	Quality     audience.Quality
 	FirstFrame  time.Duration // from its offer; zero until that has left
 	TooThin     bool          // its link has no room for the lowest layers
 	Leaving     bool          // it has been told to open its next session elsewhere, beside this one
@@ -110,6 +149,7 @@ func (tx *Sender) Health(now mono.Time) Health {
 	layer, onBest := h.mainLayer.load()
 	return Health{
 		FrozenSince: h.frozenSince(now), PlannedAt: mono.Time(h.plannedAt.Load()), Layer: layer, OnBest: onBest,
+		Limit: int(h.limit.Load()), Idle: h.idle.Load(), Quality: tx.quality.load(),
 		FirstFrame: time.Duration(tx.firstFrame.Load()), TooThin: h.tooThin.Load(), Leaving: h.leaving.Load(),
 	}
 }

@@ -1,11 +1,53 @@
 package sender
 
-import "spillway.example/spillway/internal/base/mono"
+import (
+	"cmp"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/lease"
+)
 
 // Each takeover from a failed edge makes a session's packet indexes jump. Jumps add up on an SSRC that carries nothing, and a viewer
 // can follow only lease.MaxJumps of them. Before a session gets there, each of its SSRCs is therefore given a packet or put to rest.
 //
 // The edge uses no index of a track that rests, so a backup need not make that track jump. It wakes the track only once its backups know.
+// A track keeps its own count of jumps through a rest. If a takeover would give it one too many, the session is ended instead.
+
+// jumpsAfter returns a track's count once a migration has been made. Release 0.7.1 tells only of the session's, with which it puts tracks to rest.
+func jumpsAfter(m backup.Migration, rests bool, jumps uint8) uint8 {
+	if rests {
+		return cmp.Or(jumps, lease.MaxJumps-1)
+	}
+	if !m.HandedOver {
+		jumps++
+	}
+	return max(jumps, uint8(m.Failures))
+}
+
+// Jumps returns the highest count of the tracks that do not rest.
+func (tx *Sender) Jumps() (most uint8) {
+	for jumps := range tx.wakefulCounts {
+		most = max(most, *jumps)
+	}
+	return most
+}
+
+// ForgetJumps notes that the viewer has had packets on each of those.
+func (tx *Sender) ForgetJumps() {
+	for jumps := range tx.wakefulCounts {
+		*jumps = 0
+	}
+}
+
+func (tx *Sender) wakefulCounts(yield func(jumps *uint8) bool) {
+	for i := range tx.streams {
+		s := &tx.streams[i]
+		if !s.videoRests && !yield(&s.videoJumps) || s.sound != nil && !s.sound.rests && !yield(&s.sound.jumps) {
+			return
+		}
+	}
+}
 
 // restIdleTracks reports whether it has put a track to rest. Video that has played at this edge cannot rest, since it may yet be repaired.
 func (s *stream) restIdleTracks(now, came mono.Time) (changed bool) {
@@ -16,6 +58,13 @@ func (s *stream) restIdleTracks(now, came mono.Time) (changed bool) {
 		s.videoRests, changed = true, true
 	}
 	return changed
+}
+
+// restIfMuted puts audio that is short of jumps to rest as it is muted. The backups then learn of both at once, and none makes it jump in vain.
+func (s *stream) restIfMuted() {
+	if s.muted && s.sound != nil && s.sound.jumps >= lease.MaxJumps-1 {
+		s.sound.rests = true
+	}
 }
 
 func (s *stream) hasSound(now mono.Time) bool {

@@ -66,7 +66,9 @@ type Limits struct {
 
 // Planned is what the session must know of a choice of layers.
 type Planned struct {
+	First      bool // the viewer has had none before, and so counts from now on
 	MainLayer  int  // the rank on which the main picture was being sent, or -1
+	Idle       bool // nobody sends any of the streams
 	Switched   bool // some stream has changed its layer since the last choice
 	LacksCodec bool // a stream has turned to a codec that the offer did not have
 }
@@ -107,8 +109,8 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	tx.planPlayout(now, main)
 	tx.demand.state(tx.streams, budget)
 	tx.account.Padding = tx.padding(now)
-	planned.MainLayer = main.rank
-	tx.noteHealth(now, main, m.demands[:len(tx.streams)], budget)
+	tx.noteHealth(now, main, m.demands[:len(tx.streams)], budget, limits)
+	planned.MainLayer, planned.Idle = main.rank, tx.health.idle.Load()
 	for i := range tx.streams {
 		s, rank := &tx.streams[i], -1
 		if len(m.demands[i].Rates) > 0 {
@@ -126,7 +128,7 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	if tx.demand.migrating.Load() && (tx.acks.Count > 0 || now.Sub(tx.arrival.At) > liveness.RegularWithin) {
 		tx.demand.migrating.Store(false)
 	}
-	tx.progress.planned = now
+	planned.First, tx.progress.planned = tx.progress.planned == 0, now
 	return planned
 }
 
@@ -171,6 +173,7 @@ func (tx *Sender) Choose(choice signal.Choice) (replan bool) {
 		}
 		if len(choice.Mute) > 0 {
 			s.muted = choice.Mute[i%len(choice.Mute)]
+			s.restIfMuted()
 		}
 		if tx.shard != nil {
 			s.frames.Hurry()

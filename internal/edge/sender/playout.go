@@ -10,13 +10,18 @@ import (
 // planPlayout tells the viewer's browser how long to buffer. All its streams get the same delay, and so stay in step.
 func (tx *Sender) planPlayout(now mono.Time, main *stream) {
 	lateness, live := time.Duration(0), main.served != 0
+	transit := tx.link.TakeLongestTransit()
+	if main.served >= max(tx.progress.planned, 1) && main.frames.CatchUpRate() == 0 {
+		// The latest frame need not have been in the slowest train, so the sum of the two would report freezes that never were.
+		tx.quality.notePlayback(max(main.lateness, transit, tx.repairs.lateness), main.takeUnshown(), tx.playout.Delay().Least)
+	}
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		lateness, s.lateness = max(lateness, s.lateness), 0
 		live = live && s.frames.CatchUpRate() == 0
 	}
 	delay, changed := tx.playout.Update(now, playout.Conditions{
-		Live: live, Lateness: lateness + tx.link.TakeLongestTransit(),
+		Live: live, Lateness: lateness + transit,
 		RepairLateness: tx.repairs.lateness, RoundTrip: tx.link.RoundTrip(), Loss: tx.link.Loss(now), Tick: tx.shared.Decided().Tick,
 	})
 	if tx.repairs.lateness = 0; changed {

@@ -63,6 +63,7 @@ func (tx *Sender) repairUpTo(now mono.Time, s *stream, nacks []byte, limit int) 
 	requested, queued := tx.requested(now, nacks), slices.Clone(s.asked)
 	tx.resendQueued(now, s, limit)
 	for seq := range requested {
+		tx.quality.noteRequest(s, seq)
 		switch {
 		case s.resent.Within(now, seq, tx.link.UnderWay()), slices.Contains(queued, seq):
 		case tx.shard.batch.Bytes() < limit:
@@ -105,6 +106,7 @@ func (tx *Sender) resendQueued(now mono.Time, s *stream, limit int) {
 func (tx *Sender) resend(now mono.Time, s *stream, seq uint16) {
 	f := tx.repairable(now, s, seq)
 	if f == nil {
+		s.noteUnrepaired(seq)
 		return
 	}
 	if f.Key && f.Position > s.repairedKey {

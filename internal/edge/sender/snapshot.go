@@ -34,12 +34,13 @@ func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.S
 	}
 	for i := range tx.streams {
 		s := &tx.streams[i]
-		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers(), Carried: max(s.rank, 0) + 1, VideoRests: s.videoRests}
+		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers(), Carried: max(s.rank, 0) + 1, VideoRests: s.videoRests, VideoJumps: s.videoJumps}
 		if limits.Blind {
 			stream.Carried = s.carried
 		}
 		if s.sound != nil {
 			stream.Place, stream.Audio, stream.AudioRests = s.frames.Place(&s.sound.frames), s.sound.track.Numbers(), s.sound.rests
+			stream.AudioJumps = s.sound.jumps
 		} else {
 			stream.Place = s.frames.Place(nil)
 		}
@@ -75,10 +76,10 @@ func (tx *Sender) Restore(m backup.Migration) {
 		stream.inherited = cache.Recent{Timestamps: was.Timestamps, Earlier: was.Earlier}
 		stream.jumpUnreported, stream.carried = stream.jumped, was.Carried
 		stream.frames = cache.MigratedCursor(m.StoppedAt, &tx.shared.Source.Store, stream.id, was.Place, m.HandedOver)
-		stream.videoRests = was.VideoRests
+		stream.videoRests, stream.videoJumps = was.VideoRests, jumpsAfter(m, was.VideoRests, was.VideoJumps)
 		stream.video.Continue(was.Video, trackJump(m, was.VideoRests))
 		if stream.sound != nil {
-			stream.sound.rests = was.AudioRests
+			stream.sound.rests, stream.sound.jumps = was.AudioRests, jumpsAfter(m, was.AudioRests, was.AudioJumps)
 			stream.sound.track.Continue(was.Audio, trackJump(m, was.AudioRests))
 		}
 	}

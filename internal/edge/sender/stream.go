@@ -30,9 +30,13 @@ type stream struct {
 	resent      *repair.Resent // apart, so that a tick need not fetch it
 	key         media.Position // the latest keyframe that has begun to leave
 	repairedKey media.Position // the latest keyframe that was asked for
+	missedUpTo  repair.Seq     // one past the newest packet that the viewer has asked for
+	brokenAt    media.Position // the first frame whose repair has been given up, until a keyframe has followed it; else zero
+	mendedAt    media.Position // that keyframe
 	sound       *sound         // nil if the offer has no audio line for it
 	listening   bool           // the offer has no video line for it
 	muted       bool           // the viewer has asked not to be sent its audio for now
+	videoJumps  uint8          // as backup.Stream has them
 	videoRests  bool           // see jumps.go
 
 	backedUp       media.PublicationName // the latest of which the viewer's backup has been told

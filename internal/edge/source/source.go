@@ -19,8 +19,8 @@ const (
 	UnfedAfter = 1250 * time.Millisecond
 	// ArrivesWithin is longer than the time between the frames of a still picture.
 	ArrivesWithin = 3 * time.Second
-	// offAirAfter is the longest gap that is promised, and so longer than a standby takes to take over.
-	offAirAfter = 3 * time.Second
+	// OffAirAfter is the longest gap that is promised, and so longer than a standby takes to take over.
+	OffAirAfter = 3 * time.Second
 )
 
 // Upstream is the cascade, as an edge uses it. Its methods are called from every shard.
@@ -81,7 +81,7 @@ func (s *Source) Live(id media.StreamID) *cache.Publication {
 // OnAir reports whether a stream's frames are arriving. A dead encoder's publication outlasts them by many seconds.
 func (s *Source) OnAir(id media.StreamID) bool {
 	p := s.Live(id)
-	return p != nil && mono.Now().Sub(p.LiveAt()) < offAirAfter
+	return p != nil && mono.Now().Sub(p.LiveAt()) < OffAirAfter
 }
 
 // Lacks reports whether the edge has gone for d without a stream that others get.

@@ -28,6 +28,8 @@ const (
 	// Rounds are further apart the more they cost: 1 s for a few nodes, and 10 s for a thousand.
 	shortestRound, longestRound = time.Second, 10 * time.Second
 	roundPerNode, roundPerCount = 10 * time.Millisecond, 2 * time.Millisecond
+	// An edge announces sessions at most once in each such part of a round, so that the origins' work stays in proportion.
+	announcementsPerRound = 10
 )
 
 // Collector is a node's part in counting the fleet's audience. Every node gives its counts, and the first few origins add them up.
@@ -37,12 +39,19 @@ type Collector struct {
 	collector audience.Collector
 	active    atomic.Bool
 	caughtUp  atomic.Bool
+	announced chan struct{}
 	readAt    map[string]mono.Time // by node: until when Run has all that it has counted
 }
 
 // NewCollector makes the node answer the collecting origins.
 func NewCollector(others peers.Peers, register *audience.Register) *Collector {
-	c := &Collector{others: others, register: register, readAt: map[string]mono.Time{}}
+	c := &Collector{others: others, register: register, readAt: map[string]mono.Time{}, announced: make(chan struct{}, 1)}
+	register.Announced = func() {
+		select {
+		case c.announced <- struct{}{}:
+		default:
+		}
+	}
 	countsCall.Handle(others.Calls, func(context.Context, struct{}) ([]audience.Counts, error) { return register.Counts(mono.Now()), nil })
 	recordsCall.Handle(others.Calls, func(_ context.Context, after string) ([]audience.Record, error) { return c.collector.Page(after), nil })
 	summaryCall.Handle(others.Calls, func(_ context.Context, query audience.Query) (audience.Summary, error) { return c.Own(query), nil })
@@ -85,6 +94,35 @@ func (c *Collector) Run(ctx context.Context) {
 	}
 }
 
+// KeepAnnouncing tells the collecting origins at once of an edge's sessions that have no backup, until the context ends.
+// If the edge died before the next round, nobody else could report those.
+func (c *Collector) KeepAnnouncing(ctx context.Context) {
+	for calledAt := mono.Time(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.announced:
+		}
+		records := c.register.TakeAnnounced(time.Now())
+		// An empty call opens the connections while the viewer is still in its handshake.
+		if len(records) > 0 || mono.Now().Sub(calledAt) > longestRound {
+			calledAt = mono.Now()
+			go peers.Call(ctx, c.others, c.origins(collectingOrigins), handOverCall, records) // a silent origin holds up no later news
+		}
+		if len(records) > 0 {
+			select {
+			case <-ctx.Done():
+			case <-time.After(roundTime(len(c.others.Members().Alive), 0) / announcementsPerRound):
+			}
+		}
+	}
+}
+
+// roundTime returns the time between rounds in which so many nodes answer, with so many counts at most.
+func roundTime(nodes, counts int) time.Duration {
+	return min(shortestRound+time.Duration(nodes)*roundPerNode+time.Duration(counts)*roundPerCount, longestRound)
+}
+
 // takeRound asks every node for its counts, and returns the time until the next round.
 func (c *Collector) takeRound(ctx context.Context) time.Duration {
 	at, began := time.Now(), mono.Now()
@@ -97,7 +135,7 @@ func (c *Collector) takeRound(ctx context.Context) time.Duration {
 	}
 	c.collector.Count(at, round)
 	c.readResting(ctx, began, slices.Sorted(maps.Keys(replies)))
-	return min(shortestRound+time.Duration(len(replies))*roundPerNode+time.Duration(longest)*roundPerCount, longestRound)
+	return roundTime(len(replies), longest)
 }
 
 // readResting asks for all the records of those nodes of a round that may have a resting broadcast which no round has seen.

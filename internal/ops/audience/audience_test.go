@@ -19,7 +19,7 @@ var kickOff = time.Unix(1_800_000_000, 0)
 type fakeViewer struct{ frozenSince mono.Time }
 
 func (f *fakeViewer) Observe(now mono.Time) Observation {
-	return Observation{Connected: true, ServedAt: now, FrozenSince: f.frozenSince, Layer: 1, FirstFrame: 150 * time.Millisecond}
+	return Observation{Connected: true, ServedAt: now, FrozenSince: f.frozenSince, Layer: 1, Limit: -1, FirstFrame: 150 * time.Millisecond}
 }
 
 func (*fakeViewer) Inspect(answer func(Detail)) { answer(Detail{}) }

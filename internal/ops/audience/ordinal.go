@@ -2,6 +2,7 @@ package audience
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -37,6 +38,44 @@ func (r *Register) Number(visit *Visit) {
 	}
 }
 
+// Announce is Number for a session that no backup knows of. Its number must leave the edge at once in some other way.
+func (r *Register) Announce(visit *Visit) {
+	r.Number(visit)
+	visit.mu.Lock()
+	e := visit.numberedIn
+	visit.mu.Unlock()
+	if e == nil || r.Announced == nil {
+		return
+	}
+	r.entriesMu.Lock()
+	if !slices.Contains(r.announced, e) {
+		r.announced = append(r.announced, e)
+	}
+	r.entriesMu.Unlock()
+	r.Announced()
+}
+
+// ExpectAnnouncement says that such a session is about to connect, so that the way for its number can be made ready.
+func (r *Register) ExpectAnnouncement() {
+	if r.Announced != nil {
+		r.Announced()
+	}
+}
+
+// TakeAnnounced returns readings of the counts that have had such sessions since the last call, for a Collector to merge.
+func (r *Register) TakeAnnounced(clock time.Time) (records []Record) {
+	r.entriesMu.Lock()
+	defer r.entriesMu.Unlock()
+	taken := r.announced[:min(len(r.announced), maxOrdinals)] // a round reads the rest
+	r.announced = nil
+	for _, e := range taken {
+		record := newRecord(e.Broadcast, time.UnixMicro(e.Epoch).Unix(), clock.Unix())
+		record.take(r.Node, Share{Epoch: e.Epoch, Current: Totals{Sessions: e.numbered.Load()}})
+		records = append(records, record)
+	}
+	return records
+}
+
 // returnNumber is for a visit that has ended without being counted, as when its handshake is aborted.
 func (v *Visit) returnNumber() {
 	v.mu.Lock()
@@ -64,9 +103,10 @@ func (r *Register) noteOrdinal(now mono.Time, visit *Visit) {
 	visit.mu.Lock()
 	defer visit.mu.Unlock()
 	ordinal := visit.history.Ordinal
-	if ordinal == nil || visit.history.Migrations == 0 {
+	if ordinal == nil || visit.numberedIn != nil {
 		return
 	}
+	r.entry(visit.identity.Broadcast, MaxBroadcasts) // to report it with
 	if r.inherited == nil {
 		r.inherited = ordinals{}
 	}

@@ -35,6 +35,8 @@ type Register struct {
 	// Node is the node's name. Ended, if it is set, is given each session that ends, and must not wait. Set both before the first use.
 	Node  string
 	Ended func(Session)
+	// Announced, if it is set, is called when TakeAnnounced has or is about to have something new, and must not wait.
+	Announced func()
 
 	arrivals mailbox.Box[*Visit] // so that a join never waits for an observation
 
@@ -47,6 +49,7 @@ type Register struct {
 	// These maps have a lock of their own, which is taken last, so that Number never waits for an observation.
 	entriesMu        sync.Mutex
 	entries, resting map[string]*entry
+	announced        []*entry
 }
 
 type entry struct {
@@ -97,10 +100,12 @@ func (r *Register) observe(now mono.Time) {
 	r.entriesMu.Unlock()
 	r.visits = slices.DeleteFunc(append(r.visits, r.arrivals.Take()...), func(visit *Visit) bool {
 		seen := visit.viewer.Observe(now)
+		if visit.counts == nil && (seen.Connected || seen.Final != nil) { // even a session that cannot go on here brings its number
+			r.noteOrdinal(now, visit)
+		}
 		if seen.Connected {
 			if visit.counts == nil {
 				r.Number(visit)
-				r.noteOrdinal(now, visit)
 				visit.counts = r.entry(visit.whose().Broadcast, MaxBroadcasts)
 			}
 			visit.counts.usedAt = now

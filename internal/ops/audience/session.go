@@ -27,13 +27,14 @@ type Session struct {
 	Ended   time.Time `json:"ended,omitzero"`
 	End     End       `json:"end,omitempty"`
 
-	FirstFrameMS  int64                    `json:"first_frame_ms,omitempty"`
-	WatchSeconds  float64                  `json:"watch_seconds"`
-	LayerSeconds  [media.MaxLayers]float64 `json:"layer_seconds"` // of the main picture, lowest first
-	Freezes       int                      `json:"freezes"`
-	FrozenSeconds float64                  `json:"frozen_seconds"`
-	Frozen        bool                     `json:"frozen,omitempty"` // now
-	Migrations    int                      `json:"migrations"`
+	FirstFrameMS   int64                    `json:"first_frame_ms,omitempty"`
+	WatchSeconds   float64                  `json:"watch_seconds"`
+	LayerSeconds   [media.MaxLayers]float64 `json:"layer_seconds"`             // of the main picture, lowest first
+	LimitedSeconds map[Why]float64          `json:"limited_seconds,omitempty"` // for which each of the Limits kept the main picture from a higher layer
+	Freezes        int                      `json:"freezes"`
+	FrozenSeconds  float64                  `json:"frozen_seconds"`
+	Frozen         bool                     `json:"frozen,omitempty"` // now
+	Migrations     int                      `json:"migrations"`
 }
 
 // Link is what an edge has measured of the path to a viewer. What it has not measured is zero.
@@ -68,6 +69,9 @@ const (
 	AudioOnly     Why = "audio-only"
 	NotLive       Why = "not-live"
 )
+
+// Limits are the reasons that a viewer has cause to complain of.
+var Limits = [...]Why{ThinLink, EdgeLoad, SenderStalled}
 
 // Explain returns the reason in words.
 func (w Why) Explain() string {
@@ -113,6 +117,9 @@ type History struct {
 	Layers              [media.MaxLayers]int64
 	Layer               int // of the main picture at AsOf, or -1
 	Freezes, Migrations int
+	Limited             [len(Limits)]int64
+	Packets, Lost       int64
+	Idle                bool     `codec:",omitempty"` // it had nothing to watch at AsOf
 	Ordinal             *Ordinal // nil once it has been watched for ordinalLife
 }
 
@@ -122,7 +129,7 @@ const longestUnreported = 35 * time.Second
 // AfterMigration returns the history with which a session goes on, if its last edge stopped serving it at the given time.
 // A failed edge cannot tell of its last seconds. The viewer is taken to have watched them on the same layer.
 func (h History) AfterMigration(stopped time.Time) History {
-	if h.AsOf != 0 {
+	if h.AsOf != 0 && !h.Idle {
 		h.watch(min(max(stopped.UnixMilli()-h.AsOf, 0), longestUnreported.Milliseconds()))
 	}
 	h.Migrations++

@@ -1,6 +1,8 @@
 package audience
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,18 +21,30 @@ type Viewer interface {
 // Observation is how a viewer fares at one moment.
 type Observation struct {
 	Connected   bool
-	ServedAt    mono.Time     // when the edge last looked after it; zero if it does not count as this edge's viewer now
-	FrozenSince mono.Time     // zero unless its main picture is frozen
-	Layer       int           // of its main picture, or -1
-	OnBest      bool          // that is its sender's highest
+	ServedAt    mono.Time // when the edge last looked after it; zero if it does not count as this edge's viewer now
+	FrozenSince mono.Time // zero unless its main picture is frozen
+	Layer       int       // of its main picture, or -1
+	OnBest      bool      // that is its sender's highest
+	Limit       int       // the place in Limits of what keeps it from a higher one, or -1
+	Idle        bool      // nobody sends any of its streams, so it is connected and yet no viewer
+	Quality     Quality
 	FirstFrame  time.Duration // from its offer; zero until then
 	Final       *Detail       // nil until the session has left this edge
+}
+
+// Quality is what an edge has added up over a viewer's stay. It only ever rises.
+type Quality struct {
+	Packets, Lost int64 // of those on which the viewer has reported
+	// These are worked out from the frames that were skipped or late, and so include freezes that pass between two observations.
+	Freezes    int64
+	FrozenTime time.Duration
 }
 
 // Detail is what only a viewer's shard can tell of it.
 type Detail struct {
 	Link    Link
 	Streams []Stream
+	Main    int // the place of the main picture among them
 	End     End
 }
 
@@ -53,7 +67,8 @@ type Visit struct {
 	identity   Identity
 	history    History
 	frozen     bool
-	numberedIn *entry // nil until Register.Number has given it a number at this edge
+	quality    Quality // as of the latest observation
+	numberedIn *entry  // nil until Register.Number has given it a number at this edge
 }
 
 // NewVisit returns the visit of a session that begins now, or of one that has migrated here with a history.
@@ -98,8 +113,17 @@ func (v *Visit) count(now mono.Time, seen Observation, watching bool, span time.
 		history.FirstFrame = max(seen.FirstFrame.Milliseconds(), 1)
 		totals.countFirstFrame(seen.FirstFrame)
 	}
-	if !watching {
+	earlier := v.quality
+	v.quality, history.Idle = seen.Quality, seen.Idle
+	history.Packets, history.Lost = history.Packets+seen.Quality.Packets-earlier.Packets, history.Lost+seen.Quality.Lost-earlier.Lost
+	if !v.frozen && seen.FrozenSince == 0 { // a freeze that is observed is counted by that
+		v.countFreezes(seen.Quality.Freezes-earlier.Freezes, seen.Quality.FrozenTime-earlier.FrozenTime)
+	}
+	if !watching || seen.Idle {
 		return
+	}
+	if seen.Limit >= 0 {
+		history.Limited[seen.Limit] += span.Milliseconds()
 	}
 	history.Layer = seen.Layer
 	if history.watch(span.Milliseconds()); history.Watched > ordinalLife.Milliseconds() {
@@ -116,14 +140,18 @@ func (v *Visit) count(now mono.Time, seen Observation, watching bool, span time.
 	if v.frozen = seen.FrozenSince != 0; !v.frozen {
 		return
 	}
-	if !wasFrozen {
-		span = now.Sub(seen.FrozenSince)
-		history.Freezes++
-		totals.Freezes++
+	if gauges.Frozen++; wasFrozen {
+		v.countFreezes(0, span)
+	} else {
+		v.countFreezes(1, now.Sub(seen.FrozenSince))
 	}
-	history.Frozen += span.Milliseconds()
-	totals.setFrozen(totals.frozen().plus(longTime{rest: span}))
-	gauges.Frozen++
+}
+
+func (v *Visit) countFreezes(freezes int64, lasting time.Duration) {
+	totals := &v.counts.Totals
+	v.history.Freezes, v.history.Frozen = v.history.Freezes+int(freezes), v.history.Frozen+lasting.Milliseconds()
+	totals.Freezes += freezes
+	totals.setFrozen(totals.frozen().plus(longTime{rest: lasting}))
 }
 
 func (v *Visit) describe(edge string, detail Detail) Session {
@@ -136,12 +164,30 @@ func (v *Visit) describe(edge string, detail Detail) Session {
 		Streams: detail.Streams, Edge: edge, Link: detail.Link, Started: time.UnixMilli(history.Started).UTC(), End: detail.End,
 		FirstFrameMS: history.FirstFrame, WatchSeconds: seconds(history.Watched),
 		Freezes: history.Freezes, FrozenSeconds: seconds(history.Frozen), Frozen: frozen, Migrations: history.Migrations,
+		LimitedSeconds: map[Why]float64{},
 	}
 	for layer, watched := range history.Layers {
 		session.LayerSeconds[layer] = seconds(watched)
 	}
+	for place, limited := range history.Limited {
+		if limited > 0 {
+			session.LimitedSeconds[Limits[place]] = seconds(limited)
+		}
+	}
 	if detail.End != "" {
 		session.Ended = time.Now().Truncate(time.Millisecond).UTC()
+		history.sumUp(&session, detail.Main)
 	}
 	return session
+}
+
+// sumUp has an ended session tell of its whole course. How it fared in its last moment would explain no complaint.
+func (h *History) sumUp(session *Session, main int) {
+	if h.Packets > 0 {
+		const digits = 1e6
+		session.Loss = math.Ceil(digits*float64(min(h.Lost, h.Packets))/float64(h.Packets)) / digits
+	}
+	if longest := slices.Max(h.Limited[:]); longest > 0 && main < len(session.Streams) {
+		session.Streams[main].Why = Limits[slices.Index(h.Limited[:], longest)]
+	}
 }

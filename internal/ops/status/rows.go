@@ -35,7 +35,7 @@ func (n Node) urgency() float64 {
 	case n.State != Ready:
 		return 3
 	}
-	return float64(n.Viewers) / float64(max(n.Seats, 1))
+	return float64(n.Viewers) / float64(max(n.InService(), 1))
 }
 
 func (s Sender) urgency() float64 {

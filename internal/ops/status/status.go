@@ -70,6 +70,8 @@ type Node struct {
 	Records []string `json:"records,omitempty"`
 	// RecordingFails says that its disk is full, failing or too slow.
 	RecordingFails bool `json:"recording_fails,omitempty"`
+	// Full is the limit for which its edge refuses newcomers now.
+	Full signal.Limit `json:"full,omitempty"`
 	Audience
 	Capacity         Capacity     `json:"capacity,omitzero"`
 	Room             Room         `json:"room,omitzero"`
@@ -109,17 +111,21 @@ type Revocations struct {
 type Audience struct {
 	Viewers          int                      `json:"viewers"`
 	Seats            int                      `json:"seats"`                        // the fleet's are those of edges that are ready
+	Withheld         int                      `json:"withheld,omitempty"`           // those of the seats that no newcomer can have, for want of link or processor, or for the reserve
 	Covered          int                      `json:"covered,omitempty"`            // viewers whose session a backup edge could take over now, and keep
 	CoveredInInterim int                      `json:"covered_in_interim,omitempty"` // others, whom a backup could serve only until their own edge is back
 	Frozen           int                      `json:"frozen"`                       // viewers who are sent no picture of a stream that has one
 	TooThin          int                      `json:"too_thin"`                     // viewers whose link cannot carry the lowest layers
 	Layers           [media.MaxLayers]int     `json:"layers"`                       // streams being watched on each layer, lowest first
 	BelowBest        [media.MaxLayers]int     `json:"below_best"`                   // the same, by how many better layers their senders have
-	Leaving          int                      `json:"leaving"`                      // viewers who are moving to another edge, and have a session at both. The fleet's Viewers has each once
+	Leaving          int                      `json:"leaving"`                      // viewers who may have a session at another edge too. The fleet's Viewers has each once
 	FirstFrame       Percentiles              `json:"first_frame_ms"`
 	ViewerRepairs    uint64                   `json:"viewer_repairs"` // packets sent to viewers again
 	Refusals         map[signal.Reason]uint64 `json:"refusals"`       // given to clients by the front door
 }
+
+// InService returns the number of viewers at which newcomers are refused.
+func (a Audience) InService() int { return a.Seats - a.Withheld }
 
 // Percentiles of a time, in milliseconds. The fleet's are those of its worst edge.
 type Percentiles = audience.Percentiles

@@ -20,7 +20,7 @@ func Sum(now time.Time, self string, nodes []Node) Fleet {
 	fleet.Totals.Refusals = map[signal.Reason]uint64{}
 	for _, node := range nodes {
 		if node.State != Ready {
-			node.Seats = 0
+			node.Seats, node.Withheld = 0, 0
 		}
 		fleet.Totals.add(node.Audience)
 		fleet.Senders = append(fleet.Senders, node.Senders...)
@@ -98,6 +98,7 @@ func (a *Audience) add(b Audience) {
 	a.Viewers += max(b.Viewers-b.Leaving, 0)
 	a.Leaving += b.Leaving
 	a.Seats += b.Seats
+	a.Withheld += b.Withheld
 	a.Covered += b.Covered
 	a.CoveredInInterim += b.CoveredInInterim
 	a.Frozen += b.Frozen

@@ -31,7 +31,8 @@ func (f Fleet) writeTotals(w io.Writer) {
 	t := f.Totals
 	fmt.Fprintf(w, "Nodes:\t%d\n", len(f.Nodes))
 	f.writeReleases(w)
-	fmt.Fprintf(w, "Viewers:\t%d of %d seats in service\n", t.Viewers, t.Seats)
+	fmt.Fprintf(w, "Viewers:\t%d of %d seats in service\n", t.Viewers, t.InService())
+	f.writeFull(w)
 	if t.Covered+t.CoveredInInterim > 0 {
 		fmt.Fprintf(w, "Covered by a backup:\t%d (%d%%)\n", t.Covered, 100*t.Covered/max(t.Viewers, t.Covered+t.CoveredInInterim))
 	}
@@ -52,10 +53,23 @@ func (f Fleet) writeTotals(w io.Writer) {
 	f.writeOverview(w)
 }
 
+// writeFull names the edges that refuse newcomers, and what each lacks.
+func (f Fleet) writeFull(w io.Writer) {
+	var full []string
+	for _, node := range f.Nodes {
+		if node.Full != "" {
+			full = append(full, fmt.Sprintf("%s (%s)", node.Name, node.Full))
+		}
+	}
+	if len(full) > 0 {
+		fmt.Fprintf(w, "Full:\t%s\n", shortList(full))
+	}
+}
+
 func (n Node) writeRow(w io.Writer) {
 	viewers := "-"
 	if n.Seats > 0 {
-		viewers = fmt.Sprintf("%d/%d", n.Viewers, n.Seats)
+		viewers = fmt.Sprintf("%d/%d", n.Viewers, n.InService())
 	}
 	state := string(n.State)
 	if n.Drained {

@@ -72,6 +72,7 @@ func (c *Conn) receive(now mono.Time, from path, datagram []byte) {
 			c.follow(now, from)
 			c.heardOn(now, from)
 		}
+		c.session.shaking.Store(true)
 		c.dtls.Receive(datagram)
 	case c.keys == nil:
 		if len(c.early) < maxEarly || c.session.remote.Sends && len(c.early) < maxEarlyMedia {

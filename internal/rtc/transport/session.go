@@ -43,6 +43,7 @@ type Session struct {
 	refusing      atomic.Bool   // it is an idle standby
 	holding       atomic.Bool   // see HoldHandshake
 	checked       atomic.Bool   // see Checked
+	shaking       atomic.Bool   // see Shaking
 	renomination  atomic.Uint32 // see Renominate
 	answeredAt    atomic.Int64  // see AnsweredAt
 	delay         atomic.Pointer[answerDelay]
@@ -54,6 +55,9 @@ func (s *Session) ID() string { return s.id }
 
 // Checked reports whether any check has come from the peer.
 func (s *Session) Checked() bool { return s.checked.Load() }
+
+// Shaking reports whether any DTLS has come from the peer, which sends none until it has heard this end.
+func (s *Session) Shaking() bool { return s.shaking.Load() }
 
 // Local returns what the answer must say.
 func (s *Session) Local() Local {

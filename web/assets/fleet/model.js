@@ -1,4 +1,4 @@
-/** @import { Fleet, Link, Report } from './status.js' */
+/** @import { Audience, Fleet, Link, Report } from './status.js' */
 
 /** @typedef {'origin' | 'relay' | 'edge' | 'packager' | 'door'} Tier */
 /** @typedef {'good' | 'warn' | 'bad' | 'idle'} Tone */
@@ -87,7 +87,7 @@ export class Model {
       const repaired = flow(['link', name, link.name], link.repairs);
       return { ...link, repaired, tone: linkTone(link, repaired, down.has(link.name)) };
     });
-    const full = report.seats > 0 && report.viewers >= report.seats;
+    const full = report.seats > 0 && report.viewers >= seatsInService(report);
     return {
       report,
       name,
@@ -149,4 +149,12 @@ function warnings(senders, nodes) {
     }
   }
   return [...subjects].map(([text, about]) => ({ text, about }));
+}
+
+/**
+ * The number of viewers at which newcomers are refused.
+ * @param {Audience} audience
+ */
+export function seatsInService({ seats, withheld = 0 }) {
+  return seats - withheld;
 }

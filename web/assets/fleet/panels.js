@@ -1,7 +1,7 @@
 // Each function returns the contents of one card of the fleet page.
 import { html, table } from '../common/dom.js';
 import { UNKNOWN, bitrate, count, duration, size } from '../common/units.js';
-import { TIERS, stateOf, worseFirst } from './model.js';
+import { TIERS, seatsInService, stateOf, worseFirst } from './model.js';
 
 /** @import { Flow, Node, View } from './model.js' */
 /** @import { Audience, Fleet, Report } from './status.js' */
@@ -18,7 +18,7 @@ export function viewers(totals) {
   const troubles = Object.entries({ frozen: totals.frozen, 'on too thin a link': totals.too_thin })
     .filter(([, many]) => many > 0)
     .map(([trouble, many]) => html('div', { 'data-tone': 'warn' }, `${count(many)} ${trouble}`));
-  return [...figure(count(totals.viewers), `of ${count(totals.seats)} seats in service`), ...troubles];
+  return [...figure(count(totals.viewers), `of ${count(seatsInService(totals))} seats in service`), ...troubles];
 }
 
 /**
@@ -194,9 +194,10 @@ function statedCapacity({ capacity: stated }) {
 }
 
 /** @param {Report} report */
-function occupancy({ state, viewers: taken, seats }) {
+function occupancy(report) {
+  const { state, viewers: taken, seats } = report;
   if (seats === 0) return '';
-  return state === 'ready' ? `${count(taken)} of ${count(seats)}` : count(taken);
+  return state === 'ready' ? `${count(taken)} of ${count(seatsInService(report))}` : count(taken);
 }
 
 /**

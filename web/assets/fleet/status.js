@@ -18,6 +18,7 @@
  * @typedef {object} Audience
  * @property {number} viewers
  * @property {number} seats
+ * @property {number} [withheld] those of the seats that no newcomer can have
  * @property {number} frozen
  * @property {number} too_thin
  * @property {number[]} layers

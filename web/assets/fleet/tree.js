@@ -1,7 +1,7 @@
 import { svg } from '../common/dom.js';
 import { count } from '../common/units.js';
 import { layOut } from './layout.js';
-import { stateOf, worseFirst } from './model.js';
+import { seatsInService, stateOf, worseFirst } from './model.js';
 import { shorten } from './names.js';
 
 /** @import { Box, Wire } from './layout.js' */
@@ -38,8 +38,7 @@ function drawWire({ from, to, tone }) {
  * @param {string[]} names all that the tree shows
  */
 function drawNode({ node, labelled, x, y, width, height }, selected, names) {
-  const { viewers, seats } = node.report;
-  const taken = seats > 0 ? Math.min(viewers / seats, 1) : 0;
+  const taken = Math.min(node.report.viewers / Math.max(seatsInService(node.report), 1), 1);
   const group = svg('g', { class: selected ? 'node selected' : 'node', 'data-node': node.name, 'data-tone': node.tone, transform: `translate(${x} ${y})` },
     svg('title', {}, `${node.name}: ${caption(node)}`),
     svg('rect', { class: 'body', width, height, rx: labelled ? 6 : 1.5 }));
@@ -61,5 +60,5 @@ function caption(node) {
   const { viewers, seats, children } = node.report;
   if (node.tone !== 'good') return viewers > 0 ? `${stateOf(node)}, ${count(viewers)}` : stateOf(node);
   if (node.tier === 'packager') return 'HLS';
-  return seats > 0 ? `${count(viewers)} of ${count(seats)}` : `${count(children)} below`;
+  return seats > 0 ? `${count(viewers)} of ${count(seatsInService(node.report))}` : `${count(children)} below`;
 }

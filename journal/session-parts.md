@@ -1,0 +1,39 @@
+# A session at an edge has three parts
+
+**The problem.** `edge.viewer` had 146 methods in 34 files. Any of them could read any field, and its state lay in flags: a nil shard meant "not connected", and a deadline that was not zero meant "waits for a seat".
+Four planned changes meet there: one pacer for the whole audience, disposable frames, lines that are bound late, and backups in other zones.
+
+**The choice.** Go hides fields only between packages, so the parts are packages.
+
+| Package | Owns | Named states | Methods, files |
+|---|---|---|---|
+| `edge` | The seat, and the order of a tick | offered, awaitingSeat, serving, refused, closed; staying, awaitingPicture, told | 54, 14 |
+| `edge/sender` | Streams, layers, pacing, repairs, reports | | 118, 26 |
+| `edge/cover` | Leases, the held handshake, hand-overs | owning, keying, ended, passedOn; unplanned, planned, lowering | 47, 8 |
+
+`edge/liveness` has the evidence that all three weigh, and `edge/source` has the cache and whether it is fed. There are more methods than before, because a read of another part's field is now a named question.
+The sender is still large. But it calls neither of the others: it returns `Planned` and `Change`, and is given `Limits`. The cover reaches the session through seven methods.
+
+A pacer for the audience belongs in `sender.Shared`, and binding a line later in what is now `Sender.Init`. A new reason to hand over is a call of `Cover.PlanHandOver`.
+
+**Options that were dropped,** without a trial.
+
+- One enum for everything. A drain tells sessions that have yet to connect, and a session can wait for a seat while its handshake is held. One enum would be the product of three.
+- Parts behind pointers or interfaces. A tick would then wait for three more cache misses. The sender and the cover are values inside the session's struct, which grew from 1,184 bytes to about 1,230 in the same size class.
+- Callbacks from the sender for each event. Returned values keep the order of a tick in one function, and the link tests need no session.
+
+**No change of behaviour.** The simulation is deterministic. 395 runs, of all 350 schedules with one to three seeds each, gave the same verbose output byte for byte before and after, the 43 that show known issues included.
+The compiler's escape analysis has no new allocation in a tick, and no lock was added.
+
+**Cost.** `spillway-lab bench --only mix` on 32 cores of an AMD EPYC, three runs of each in turn. The figures are microseconds of processor time for a viewer in each second.
+
+| | Before | After |
+|---|---|---|
+| With segmentation offload | 780, 705, 668 | 672, 760, 685 |
+| Without | 1,727, 1,467, 1,413 | 1,720, 1,793, 1,440 |
+| The floor without, which is the same code in both | 1,467, 1,279, 1,109 | 1,279, 1,711, 1,657 |
+
+No difference shows, but runs differ by a tenth and more, so one of a few percent would not.
+
+**Wrong guesses.** The first layout prefetched 1,080 bytes where the old had 976, since it took in the cover's cold fields and a second copy of the arrival. Both were taken out.
+A method `Beyond` on the embedded source made every test rig its own `Sided` upstream, and called itself without end.
