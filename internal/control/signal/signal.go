@@ -47,12 +47,12 @@ type WatchRequest struct {
 	Door      string         // the node that passes the offer on
 	Partial   bool           // no edge that gets all the streams has a seat, so one that gets some will do
 	Offer     string
-	// Vouched says that the viewer's ticket names only edges that the door knows of. So it comes from no part of the fleet that has gone unnoticed.
-	Vouched bool `codec:",omitempty"`
 	// Waited is how long the door has been looking for an edge, if the viewer moves without names. Such a viewer can use any keyframe since its request.
 	Waited time.Duration `codec:",omitempty"`
 	// PlayoutDelay is how long the viewer's browser is to buffer. Zero leaves that to the edge.
 	PlayoutDelay time.Duration `codec:",omitempty"`
+	// Vouched says that the viewer's ticket names only edges that the door knows of. So it comes from no part of the fleet that has gone unnoticed.
+	Vouched bool `codec:",omitempty"`
 }
 
 // The limits of WatchRequest.PlayoutDelay. At zero, a browser would stop keeping audio and video in step.
