@@ -54,9 +54,11 @@ And a tick seldom ended where a frame did, so the hand-over waited until the vie
 
 ## When a viewer thins by itself
 
-A live viewer thins while its next frame would arrive over 300 ms late. These are means of 16 seeds, with six or nine viewers each, in the simulation. "Frozen" counts gaps over 200 ms.
+A live viewer thins while it waits for a lower layer's keyframe, and its next frame would arrive over 300 ms late.
 
-| Link | Figure | Never | From 150 ms | **From 300 ms** | 300 ms, and while waiting for a lower layer | 450 ms, likewise |
+The first rule was to thin whenever frames were late. These are means of 16 seeds, with six or nine viewers each, in the simulation. "Frozen" counts gaps over 200 ms.
+
+| Link | Figure | Never | From 150 ms | From 300 ms | 300 ms, or whenever waiting for a lower layer | 450 ms, likewise |
 |---|---|---|---|---|---|---|
 | Halved, three layers | Frozen | 6.9% | 5.2% | 5.1% | 5.1% | 5.6% |
 | | Longest gap | 0.67 s | 0.52 s | 0.51 s | 0.51 s | 0.54 s |
@@ -69,7 +71,17 @@ A live viewer thins while its next frame would arrive over 300 ms late. These ar
 | Mobile | Frozen | 29.9% | 29.7% | 30.3% | 30.1% | 29.8% |
 | | Frames shown | 98.2% | 96.0% | 97.9% | 97.5% | 98.0% |
 
-The gain is small, as expected: a halved link lacks more than 30%. Thinning also shows fewer frames than a skip does, since the frames that it drops are the small ones.
+**That rule was wrong by the lab's judge.** On real processes, with one layer of 800 kbit/s on links of 780, the judge's frozen time rose from 10.1 and 10.5% to 13.4 and 13.5%, and nine viewers lost their clean record.
+Thinning shows fewer frames than a skip does, since those that it drops are the small ones, and the judge counts each missing frame as frozen time. Whether many short gaps are better than one of 240 ms is for a real browser to say.
+So a viewer with no lower layer to go to does not thin.
+
+| The present rule | Never | Thinning |
+|---|---|---|
+| Halved link, 48 seeds: frozen, longest gap, frames shown | 5.5%, 0.55 s, 93.4% | 4.7%, 0.47 s, 93.4% |
+| Mobile links, likewise | 30.1%, 0.73 s, 98.3% | 29.9%, 0.70 s, 98.3% |
+| Real processes whose links fall to 50 to 83% of the top layer: the judge's frozen time, in four runs | 3.7 to 4.1% | 3.7 to 4.1% |
+
+The gain is small, as expected: a halved link lacks more than 30%.
 `Cursor.Thin` is for a controller that knows of a shortage sooner. Nothing calls it yet.
 
 ## The judge

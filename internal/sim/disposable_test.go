@@ -15,15 +15,15 @@ func init() {
 // browsersShare is how much of a browser's temporal layers is disposable.
 const browsersShare = 0.3
 
-// oneLayer is a stream that leaves a viewer no lower layer to go to.
-func oneLayer(rate int) func(*layout) {
+// rareKeyframes is a ladder whose sender makes a keyframe only when a schedule says so. A viewer cannot leave its layer meanwhile.
+func rareKeyframes(top int) func(*layout) {
 	return func(l *layout) {
-		l.stream = stream{frameRate: 30, bitrates: [...]int{rate, rate, rate}, disposable: browsersShare}
-		l.encoders[1].begins, l.encoders[2].begins = forever, forever
+		l.stream = stream{frameRate: 30, bitrates: [...]int{top / 8, top / 3, top}, disposable: browsersShare}
+		l.sound, l.deaf, l.group, l.viewerPath.Loss = false, true, time.Hour, 0
 	}
 }
 
-// seatBehindLinks seats viewers whose links can be narrowed, beside witnesses whose links cannot.
+// seatBehindLinks seats viewers on the top layer whose links can be narrowed, beside witnesses whose links cannot.
 func (w *world) seatBehindLinks(count int) (narrow, witnesses audience, narrowTo func(rate float64)) {
 	var miles []*lastMile
 	for _, v := range w.arrive(count, time.Second) {
@@ -34,7 +34,11 @@ func (w *world) seatBehindLinks(count int) (narrow, witnesses audience, narrowTo
 		v.stock, v.browser = true, true
 		narrow, miles = append(narrow, v), append(miles, v.behind(link.Settings{}))
 	}
-	time.Sleep(6 * time.Second)
+	for range 4 {
+		time.Sleep(groupLength)
+		w.sender.keyDue = true
+	}
+	w.awaitTopLayer(narrow, groupLength)
 	queue := between(w, 100*time.Millisecond, 500*time.Millisecond)
 	return narrow, witnesses, func(rate float64) {
 		w.step("links carry %.0f bit/s", rate)
@@ -56,12 +60,11 @@ func lacksAReferenceSince(began time.Duration) func(*watcher) bool {
 	}
 }
 
-// thinnedLink narrows links to less than the only layer needs, but more than its references do. Their video goes on at a lower frame rate.
+// thinnedLink narrows links to less than their layer needs, but more than its references do. Their video goes on at a lower frame rate until a keyframe comes.
 func thinnedLink(w *world) {
 	rate := between(w, 600_000, 2_000_000)
 	l := twoEdges(stream{}, 0, simnet.Path{})
-	l.viewerPath.Loss, l.deaf = 0, true
-	oneLayer(rate)(&l)
+	rareKeyframes(rate)(&l)
 	w.start(l)
 	narrow, witnesses, narrowTo := w.seatBehindLinks(8)
 	began := now()
@@ -82,7 +85,7 @@ func thinnedLink(w *world) {
 // Their backups must repair each packet with the frame that it was part of, since no keyframe comes to help.
 func thinnedHandOver(w *world) {
 	rate := between(w, 600_000, 2_000_000)
-	w.startMigrating(between(w, 2, 3), oneLayer(rate), func(l *layout) { l.sound, l.deaf, l.group = false, true, time.Minute })
+	w.startMigrating(between(w, 2, 3), rareKeyframes(rate))
 	narrow, _, narrowTo := w.seatBehindLinks(8)
 	narrowTo(0.9 * float64(rate))
 	time.Sleep(between(w, 8*time.Second, 10*time.Second))

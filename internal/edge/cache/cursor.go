@@ -57,7 +57,7 @@ type Cursor struct {
 
 	hurried  bool // it has yet to ask for the keyframe that someone is waiting for
 	thinning bool // it has been told to pass over disposable frames
-	short    bool // it does so because its viewer is falling behind
+	short    bool // it does so because its viewer is falling behind on a layer that is too much
 
 	position media.Position        // of the last frame taken
 	doubt    doubt                 // and its doubt

@@ -21,13 +21,14 @@ const (
 // Thin says whether the cursor passes over disposable frames even while its viewer keeps up.
 func (c *Cursor) Thin(thinning bool) { c.thinning = thinning }
 
-// noteShortage has the cursor thin while its next frame would be late.
+// noteShortage has the cursor thin while it waits for a lower layer's keyframe, and its next frame would be late.
+// With no such layer to go to, giving up the ends of groups shows more frames for the same bytes.
 func (c *Cursor) noteShortage(now mono.Time, transit func(bytes int) time.Duration) {
 	size := 0
 	if next := c.track.at(c.next); next != nil {
 		size = next.size
 	}
-	c.short = c.caughtUp && c.Waited(now)+transit(size) > thinFrom
+	c.short = c.caughtUp && c.tooMuch(c.track) && c.Waited(now)+transit(size) > thinFrom
 }
 
 // passOver moves past the disposable frames that have a successor close enough to stand in for them.

@@ -82,13 +82,17 @@ func TestThinningFreezesNoPicture(t *testing.T) {
 }
 
 func TestAViewerThatFallsBehindThinsBeforeItSkips(t *testing.T) {
-	s := newShow(t, layered(50, 2)...)
+	s := newShow(t, layered(100, 2)...)
+	s.run(1)
 	w := s.join(nil)
-	s.run(61, w)
+	w.aim(2)
+	s.run(110, w)
 	for _, c := range []struct {
+		target  int
 		transit time.Duration
 		frames  int // of ten
-	}{{thinFrom, 10}, {thinFrom + time.Millisecond, 5}, {0, 10}} {
+	}{{2, thinFrom + time.Millisecond, 10}, {1, thinFrom, 10}, {1, thinFrom + time.Millisecond, 5}, {1, 0, 10}} {
+		w.aim(c.target)
 		before := len(w.frames)
 		for range 10 {
 			s.run(1)
