@@ -70,7 +70,7 @@ export class Program {
    * @param {Record<string, string>} [env]
    */
   constructor(t, path, args, env = {}) {
-    this.#child = spawn(path, args, { env: { ...process.env, ...env } });
+    this.#child = spawn(path, args, { env: { ...process.env, XDG_CONFIG_HOME: join(SCRATCH, 'config'), ...env } }); // nodes keep their state there
     this.#closed = once(this.#child, 'close');
     for (const stream of [this.#child.stdout, this.#child.stderr]) stream.on('data', (text) => (this.output += text));
     t.after(async () => {

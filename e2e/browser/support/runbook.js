@@ -29,7 +29,7 @@ export class Runbook {
       [...section.matchAll(/^```sh\n(.*?)^```/gms)].map(([, commands]) => ({ heading: section.split('\n')[0], commands })));
 
     const PATH = dirname(built('spillway')) + delimiter + process.env.PATH;
-    this.#shell = spawn('bash', { cwd: this.#home, env: { ...process.env, PATH }, detached: true });
+    this.#shell = spawn('bash', { cwd: this.#home, env: { ...process.env, PATH, XDG_CONFIG_HOME: this.#home }, detached: true });
     for (const stream of [this.#shell.stdout, this.#shell.stderr]) stream.on('data', (text) => (this.#output += text));
     const closed = once(this.#shell, 'close');
     t.after(() => {
