@@ -110,6 +110,7 @@ func PublicID(id string) string {
 }
 
 // History is what a session takes along when it migrates. Its times are in milliseconds, which keeps a lease small.
+// A lease has its fields by position, so it can grow only at its end.
 type History struct {
 	Started, AsOf       int64 // since 1970
 	FirstFrame          int64
@@ -117,10 +118,10 @@ type History struct {
 	Layers              [media.MaxLayers]int64
 	Layer               int // of the main picture at AsOf, or -1
 	Freezes, Migrations int
+	Ordinal             *Ordinal // nil once it has been watched for ordinalLife
 	Limited             [len(Limits)]int64
 	Packets, Lost       int64
-	Idle                bool     `codec:",omitempty"` // it had nothing to watch at AsOf
-	Ordinal             *Ordinal // nil once it has been watched for ordinalLife
+	Idle                bool // it had nothing to watch at AsOf
 }
 
 // longestUnreported is a little more than the age of the oldest state that a backup edge can have.
