@@ -18,6 +18,16 @@ Any jump, stray or late track [restarted the whole feed](bugs/one-track-restarte
 
 Reading is bounded at 25 Mbit/s for each feed, so that a heavy feed cannot fall behind. Beyond that, and for other codecs, a picture waits for the next.
 
+`BenchmarkIngest`, by RTMP with 1080p60 at 8 Mbit/s in one CABAC slice, three runs of each in turn:
+
+| | Share of a core | Video's delay: median | 99th percentile |
+|---|---|---|---|
+| Before | 9.2% (8.2 to 10.2) | 1.5 ms | 5.0 ms |
+| After | 23.1% (21.3 to 24.4) | 3.8 ms | 11.9 ms |
+
+That misses the gateway's earlier target of 10%, for the sake of a right picture. SRT was not measured again. Its pictures used to be read by the origins instead.
+The manual's increments for AAC and SRT are from [the earlier runs](ingest-gateway.md).
+
 ## Time
 
 One `clock.Clock` maps a feed's timestamps to a clock that runs evenly, so sessions and ffmpeg processes never notice a jump.
