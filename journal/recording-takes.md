@@ -33,7 +33,7 @@ Ordinals alone were not enough: they show a whole publication that was missed, b
 
 A stream that the fleet remembers may have been deleted on purpose. So the lock file says when a recorder last ran, and only later frames are owed.
 
-Two false holes turned up. A layer that had stopped before a restart looked lost, which the stored settled position now rules out. And ffmpeg keeps the last packet before a sender's break, which gave a hole of 20 ms in the AAC.
+Three false holes turned up. A layer that had stopped before a restart looked lost, which the stored settled position now rules out. And ffmpeg keeps the last packet before a sender's break, which gave a hole of 20 ms in the AAC. A sender that caught up 11 s at once gave one of 1.1 s, while ffmpeg's patience was measured in audio and not by the clock.
 
 ## Replays
 
@@ -50,7 +50,7 @@ Storing the replay's entries was the other option. It grows by construction, but
 | A made-up skipped picture | A player cannot begin at it, and hardware decoders were an unknown |
 | Joining takes by moving their timestamps | Every later segment is rewritten, and a pause with audio still needs entries |
 
-In Chromium, hls.js and the browser's own player each played a pause of 14 s after a group of 225 pictures. By `requestVideoFrameCallback` both showed only the last picture throughout, and went on at once. Safari and Firefox were not tried. The same still fills the decoder again after a long break within a group.
+In Chromium, hls.js and the browser's own player each played a pause of 14 s after a group of 225 pictures. By `requestVideoFrameCallback` both showed only the last picture throughout, and went on at once. Safari and Firefox were not tried. The same still fills the decoder again after a long break within a group, which only the tests' own decoder has checked.
 
 The cost: with several layers, a replay holds each group back until the next has begun, and for up to 11.5 s once when a layer stops. A program that copies a replay's packets gets a still's pictures again, with no duration. An export has no stills.
 

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/ingest/ffmpeg"
 	"spillway.example/spillway/internal/media"
@@ -19,7 +21,7 @@ const (
 	maxEncoders = 64
 	// encoderQueue is how many packets may wait while an ffmpeg is started or ended. They last about 20 s.
 	encoderQueue = 1024
-	// maxUnanswered is how much audio an encoder may take in without any output. The rest counts as lost.
+	// maxUnanswered is how long an encoder may keep a packet. A sender that catches up brings more than that at once.
 	maxUnanswered = 10 * time.Second
 	// heldByEncoder is more audio than an encoder that works keeps to itself. That much goes when it is ended.
 	heldByEncoder = media.Second
@@ -38,7 +40,12 @@ type encoder struct {
 	publication media.PublicationName
 	start       media.Position   // the position of the converter's time zero
 	input       chan feed.Packet // to the goroutine that owns its ffmpeg, which ends when this is closed
-	unanswered  []media.Position // of the packets that it has taken in, and made nothing of so far
+	unanswered  []takenIn        // the packets that it has made nothing of so far
+}
+
+type takenIn struct {
+	position media.Position
+	at       mono.Time
 }
 
 // encode passes a frame to its stream's encoder if it is audio. Any frame of a new publication ends the old one's encoder.
@@ -56,8 +63,9 @@ func (p *Packager) encode(id media.StreamID, s *stream, frame *media.Frame) {
 		at := feed.FromTicks(int64(frame.Position - e.start))
 		select {
 		case e.input <- feed.Packet{PTS: at, DTS: at, Data: frame.Payloads[0]}:
-			e.unanswered = append(e.unanswered, frame.Position)
-			p.loseUnanswered(id, e, frame.Position-media.Ticks(maxUnanswered))
+			e.unanswered = append(e.unanswered, takenIn{frame.Position, mono.Now()})
+			due := slices.IndexFunc(e.unanswered, func(packet takenIn) bool { return mono.Now().Sub(packet.at) <= maxUnanswered })
+			p.loseUnanswered(id, e, e.unanswered[max(due, 0)].position)
 		default:
 			p.lose(id, e.lost(frame.Position, s), errEncoderStuck)
 		}
@@ -69,7 +77,7 @@ func (e *encoder) awaited() media.Position {
 	if e == nil || len(e.unanswered) == 0 {
 		return 0
 	}
-	return e.unanswered[0] - aacSlack
+	return e.unanswered[0].position - aacSlack
 }
 
 func (e *encoder) lost(position media.Position, s *stream) recording.Lost {
@@ -78,17 +86,17 @@ func (e *encoder) lost(position media.Position, s *stream) recording.Lost {
 
 // loseUnanswered counts the packets before a position of which the encoder has made nothing. Silence takes their place in the AAC.
 func (p *Packager) loseUnanswered(id media.StreamID, e *encoder, before media.Position) {
-	for ; len(e.unanswered) > 0 && e.unanswered[0] < before; e.unanswered = e.unanswered[1:] {
+	for ; len(e.unanswered) > 0 && e.unanswered[0].position < before; e.unanswered = e.unanswered[1:] {
 		if !endsBeforePause(e.unanswered) {
-			p.lose(id, e.lost(e.unanswered[0], p.streams[id]), errEncoderSilent)
+			p.lose(id, e.lost(e.unanswered[0].position, p.streams[id]), errEncoderSilent)
 		}
 	}
 }
 
 // endsBeforePause reports whether the first of some packets is among the last before their sender paused. Those fill no frame of AAC, and stay in the encoder.
-func endsBeforePause(packets []media.Position) bool {
-	for i := 1; i < len(packets) && packets[i-1]-packets[0] <= 2*aacSlack; i++ {
-		if packets[i]-packets[i-1] > 3*aacSlack {
+func endsBeforePause(packets []takenIn) bool {
+	for i := 1; i < len(packets) && packets[i-1].position-packets[0].position <= 2*aacSlack; i++ {
+		if packets[i].position-packets[i-1].position > 3*aacSlack {
 			return true
 		}
 	}
@@ -98,7 +106,7 @@ func endsBeforePause(packets []media.Position) bool {
 // takeAAC takes a frame from a stream's encoder, which answers for the packets up to its end.
 func (p *Packager) takeAAC(id media.StreamID, e *encoder, sample cmaf.Sample) {
 	p.loseUnanswered(id, e, sample.Position-aacSlack)
-	for len(e.unanswered) > 0 && e.unanswered[0] < sample.End() {
+	for len(e.unanswered) > 0 && e.unanswered[0].position < sample.End() {
 		e.unanswered = e.unanswered[1:]
 	}
 	s := p.streams[id]
@@ -131,8 +139,8 @@ func (p *Packager) startEncoder(id media.StreamID, first *media.Frame) {
 
 func (p *Packager) stopEncoder(id media.StreamID) {
 	if e := p.encoders[id]; e != nil {
-		if n := len(e.unanswered); n > 0 && e.unanswered[n-1]-e.unanswered[0] > heldByEncoder {
-			p.loseUnanswered(id, e, e.unanswered[n-1]+1)
+		if n := len(e.unanswered); n > 0 && e.unanswered[n-1].position-e.unanswered[0].position > heldByEncoder {
+			p.loseUnanswered(id, e, e.unanswered[n-1].position+1)
 		}
 		delete(p.encoders, id)
 		close(e.input)

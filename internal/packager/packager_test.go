@@ -139,7 +139,11 @@ func TestAudioOfWhichFFmpegMakesNoAACCountsAsLost(t *testing.T) {
 		defer p.recorder.Close()
 		defer p.stopEncoder(id)
 		start, sender := media.Position(time.Now().Unix())*media.Second, hlstest.Sender{Publication: media.Publication{Name: 1}, FrameRate: 5, Group: time.Second, Height: 90}
-		for _, frame := range sender.Frames(start, start+media.Ticks(maxUnanswered)+2*media.Second) {
+		burst := media.Ticks(maxUnanswered) + 2*media.Second // the sender catches up at first
+		for _, frame := range sender.Frames(start, start+2*burst) {
+			if time.Sleep(time.Until(hls.Time(frame.Position - burst))); frame.Position <= start+burst && p.recorder.Stats().LostFrames > 0 {
+				t.Fatal("audio that has only just come counts as lost")
+			}
 			p.add(id, frame, time.Now())
 			synctest.Wait()
 		}
