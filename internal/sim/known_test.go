@@ -37,10 +37,11 @@ var knownIssues = map[string]knownIssue{
 }
 
 const (
-	longGap     = `P5 or P6: a long gap`
-	lateStart   = `P4: neither a picture nor a reason`
-	lateRestart = lateStart + ` in 3 s of asking again`
-	refusedMove = `P5: refused in a failover`
+	longGap        = `P5 or P6: a long gap`
+	lateStart      = `P4: neither a picture nor a reason`
+	lateRestart    = lateStart + ` in 3 s of asking again`
+	lateFirstStart = lateStart + ` in 3 s:`
+	refusedMove    = `P5: refused in a failover`
 )
 
 // provoke adds a known issue with a schedule of its own, which shows it within so many seeds.
@@ -77,7 +78,7 @@ var sideEffects = map[string]string{
 
 // standingFailures are known issues that a schedule shows in some of the seeds that must pass. Every other check must hold in them.
 var standingFailures = map[string]string{
-	"zones-full-at-home": lateRestart,
+	"zones-full-at-home": lateFirstStart,
 	"edge-fails":         refusedMove + ` as "measuring"`,
 	"medley":             refusedMove + ` as "measuring"`,
 	"selective-medley":   refusedMove + ` as "measuring"`,

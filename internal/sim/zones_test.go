@@ -26,7 +26,7 @@ func init() {
 	schedules["zones-farthest-is-lost"] = schedule{zoneIsLost(300 * time.Millisecond), 0}
 	knownIssues["a-join-across-600-ms-is-too-slow"] = knownIssue{"zones-farthest-is-lost", `a gap over 5s`, 1, 20}
 	schedules["zones-full-at-home"] = schedule{zoneIsFull, 1}
-	knownIssues["a-refusal-hides-a-far-start"] = knownIssue{"zones-full-at-home", lateRestart, 1, 5}
+	knownIssues["a-far-newcomer-starts-late"] = knownIssue{"zones-full-at-home", lateFirstStart, 1, 20}
 	schedules["zones-stock-clients"] = schedule{zoneOfStockClientsIsLost, 0}
 	knownIssues["a-lost-zone-is-not-covered"] = knownIssue{"zones-stock-clients", `a gap over 5s`, 1, 3}
 }
@@ -128,8 +128,16 @@ func zoneIsLost(delay time.Duration) func(*world) {
 // zoneIsFull brings more newcomers than their zone seats, so that most are seated a round trip of 600 ms away.
 func zoneIsFull(w *world) {
 	w.startFarApart(func(l *layout) { l.seats, l.zones.delay = 6, 300*time.Millisecond })
-	w.arriveIn(1, 16, 8*time.Second)
-	time.Sleep(12 * time.Second)
+	newcomers := w.arriveIn(1, 16, 8*time.Second)
+	time.Sleep(18 * time.Second)
+	w.expect(newcomers, 0, "refused although another zone has room", func(v *watcher) bool { return v.toldWhyIn(since(0)) })
+	w.expect(newcomers, 0, "a late start in its own zone, or none in 10 s", func(v *watcher) bool {
+		within := 2 * resumeWithin
+		if len(v.sessions) > 0 && w.zoneOf(w.edge(v.sessions[0].edge).addr) == 1 {
+			within = startWithin
+		}
+		return len(v.framesIn(span{v.came, v.came + within})) == 0
+	})
 }
 
 // zoneOfStockClientsIsLost takes away a zone that is 300 ms from the others, and whose viewers never ask again.

@@ -2,7 +2,7 @@
 
 Ids: N68, N69 of f187c207
 
-State: open
+State: partly fixed
 
 Found by: the simulation of far zones
 
@@ -23,3 +23,12 @@ That is not in the product yet. Without the refusal, a newcomer of the first see
 The four newcomers of `zones-farthest-is-lost` meet it too, so `TestALostZoneAt600MillisecondsCostsOnlyTime` passes over that check for them. Its older checks are unchanged.
 
 **Review.** A model reviewer who did not write the change found that test no looser than at f187c207, which had no check of asking again. But it excuses as many viewers as there are newcomers, so that check shows little there, and nothing in `zones-full-at-home`. Both were left so, since the bug is open.
+
+## The false refusal is fixed
+
+A probe of a node in another zone now has twice the time of its last answered one, from 0.6 to 1.95 s, and the longest if there was none. `zones-full-at-home` then refused nobody in 20 seeds, where it did in all of 12.
+Its check is now that nobody is refused, that a newcomer who is seated at home starts in 3 s, and any other in 10 s. `TestEdgesInAFarZoneAreNotTakenForSilent` fails without the fix.
+
+**Open.** The late start that the refusal had hidden remains: up to 6 of the 16 newcomers, in 17 of 20 seeds, where 3 to 8 were late after their refusal in every seed. A far join takes four and a half round trips, which is 2.8 s.
+A lost call to the edge makes that 3.0 to 3.7 s. Others took 5.1 to 6.3 s, and those that we read had left their session in the handshake, and said `no-connection`.
+Sending the DTLS hello with the first ICE check would save the Go client a round trip. That was not tried. `TestKnownIssues/a-far-newcomer-starts-late` replaces `a-refusal-hides-a-far-start`.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ const (
 	justHeard = 50 * time.Millisecond
 	// probeEvery spaces out checks on whether a silent node is back.
 	probeEvery = 500 * time.Millisecond
+	// A probe may take two of its node's round trips, within these bounds. The longer allows for a first call to another continent.
+	shortestProbe, longestProbe = 600 * time.Millisecond, soonestHedge + farPatience
 	// warmEvery is half the time after which an idle connection to a node is closed.
 	warmEvery = time.Minute
 	// forgetAfter bounds the ledger in a fleet whose nodes come and go.
@@ -66,6 +69,8 @@ type entry struct {
 	stopped     bool      // its machine said, at the last call, that nothing listens there
 	failedAt    mono.Time // when a call last ended without an answer
 	probedAt    mono.Time
+	far         bool          // it is in another zone
+	roundTrip   time.Duration // of its last answered probe; zero if there was none
 	usedAt      mono.Time
 }
 
@@ -133,8 +138,32 @@ func (l *ledger) settled(now mono.Time, name string) {
 	l.update(now, name, func(e *entry) { e.offers-- })
 }
 
-func (l *ledger) heard(now mono.Time, name string, load signal.Load) {
-	l.updateAccount(name, func(e *entry) { e.hear(now, load) })
+// probeWithin returns how long a probe of the node may take before the node counts as silent.
+func (l *ledger) probeWithin(now mono.Time, name string) (within time.Duration) {
+	l.update(now, name, func(e *entry) {
+		if within = shortestProbe; e.far {
+			within = min(max(2*cmp.Or(e.roundTrip, longestProbe), shortestProbe), longestProbe)
+		}
+	})
+	return within
+}
+
+// distance returns the round trip to a node in another zone, if it has been measured, and otherwise zero.
+func (l *ledger) distance(now mono.Time, name string) (roundTrip time.Duration) {
+	l.update(now, name, func(e *entry) {
+		if e.far {
+			roundTrip = e.roundTrip
+		}
+	})
+	return roundTrip
+}
+
+// probed takes the answer to a probe.
+func (l *ledger) probed(now mono.Time, name string, sentAt mono.Time, load signal.Load) {
+	l.updateAccount(name, func(e *entry) {
+		e.roundTrip = now.Sub(sentAt)
+		e.hear(now, load)
+	})
 }
 
 func (e *entry) hear(now mono.Time, load signal.Load) {
@@ -264,10 +293,11 @@ func (l *ledger) dueProbes(now mono.Time, candidates []Candidate) (names []strin
 	defer l.mu.Unlock()
 	for _, candidate := range candidates {
 		if e := l.entries[candidate.Name]; e != nil && e.silent && now.Sub(e.probedAt) >= probeEvery {
-			e.probedAt = now
+			e.probedAt, e.far = now, !candidate.Near
 			names = append(names, candidate.Name)
 		} else if l.credited && !candidate.Near && len(candidates) <= maxPolled && (e == nil || now.Sub(max(e.heardAt, e.probedAt)) >= warmEvery) {
-			l.entryOf(now, candidate.Name).probedAt = now
+			e = l.entryOf(now, candidate.Name)
+			e.probedAt, e.far = now, true
 			names = append(names, candidate.Name)
 		}
 	}
@@ -280,6 +310,7 @@ func (l *ledger) stale(now mono.Time, candidates []Candidate) (names []string) {
 	defer l.mu.Unlock()
 	for _, candidate := range candidates {
 		if e := l.entries[candidate.Name]; !candidate.Own && (e == nil || now.Sub(e.heardAt) > justHeard && !e.current(now).Scarce) {
+			l.entryOf(now, candidate.Name).far = !candidate.Near
 			names = append(names, candidate.Name)
 		}
 	}

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// probeWithin allows for a first call to another continent, handshakes included.
-	probeWithin = 600 * time.Millisecond
 	// A door repeats only so many offers because a node is slow or busy. The burst covers all that are
 	// under way when one pauses. When all are busy, repeats would crowd out the offers themselves.
 	repeatsPerSecond, repeatBurst = 50, 300
@@ -180,10 +178,11 @@ func (p *Pool) newSearch(offer Offer) *search {
 // call, so a crowd at a full fleet costs the nodes little.
 func (p *Pool) probe(node string) {
 	<-p.probes.DoChan(node, func() (any, error) {
-		ctx, cancel := context.WithTimeout(context.Background(), probeWithin)
+		sentAt := mono.Now()
+		ctx, cancel := context.WithTimeout(context.Background(), p.ledger.probeWithin(sentAt, node))
 		defer cancel()
 		if load, err := p.config.Probe(ctx, node); p.hasAnswered(node, err) {
-			p.ledger.heard(mono.Now(), node, load)
+			p.ledger.probed(mono.Now(), node, sentAt, load)
 		}
 		return nil, nil
 	})

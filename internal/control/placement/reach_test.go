@@ -271,11 +271,31 @@ func TestAnEdgeThatIsOnlySlowIsNotOutOfReach(t *testing.T) {
 
 func TestALoadThatHasLeftTheLedgerDoesNotChange(t *testing.T) {
 	l, now := ledger{entries: map[string]*entry{}}, mono.Now()
-	l.heard(now, "edge", signal.Load{Viewers: 1})
+	l.probed(now, "edge", now, signal.Load{Viewers: 1})
 	l.missed(now, "edge", now)
 	load := l.silentLoads(now, 0, []Candidate{{Name: "edge"}})["edge"]
-	l.heard(now, "edge", signal.Load{Viewers: 2})
+	l.probed(now, "edge", now, signal.Load{Viewers: 2})
 	if load == nil || load.Viewers != 1 {
 		t.Errorf("the load is %+v, want the one with 1 viewer", load)
+	}
+}
+
+func TestEdgesInAFarZoneAreNotTakenForSilent(t *testing.T) {
+	for _, trip := range []time.Duration{300 * time.Millisecond, 620 * time.Millisecond, 900 * time.Millisecond} {
+		simulate(t, 3, 100, func(t *testing.T, w *world) {
+			for _, e := range w.edges {
+				e.far, e.delay = true, trip
+			}
+			door := w.door()
+			door.ledger.credited = true // as for edges, whose connections it keeps warm
+			for range 20 {
+				w.refreshHints()
+				door.ledger.dueProbes(mono.Now(), w.candidates())
+				<-door.probeAll([]string{"0", "1", "2"})
+				if silent := door.ledger.silentLoads(mono.Now(), 0, w.candidates()); len(silent) > 0 {
+					t.Fatalf("at a round trip of %v, %d edges count as silent", trip, len(silent))
+				}
+			}
+		})
 	}
 }

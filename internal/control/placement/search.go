@@ -220,8 +220,8 @@ func (s *search) choose(now mono.Time) (string, prospect) {
 }
 
 func (s *search) expectsAnswer(now mono.Time) bool {
-	for _, askedAt := range s.waiting {
-		if now.Sub(askedAt) < s.hedgeAfter+patience {
+	for node, askedAt := range s.waiting {
+		if now.Sub(askedAt) < s.hedgeAfter+patience+s.pool.ledger.distance(now, node) {
 			return true
 		}
 	}
