@@ -47,3 +47,8 @@ A line every 5 s says that streams still have senders, since a crash leaves no w
 
 The messages use its file, `statefile.Log`, and not its Set. A stream's log as one record would be copied and written whole at each post, up to 512 kB. A record for each message would have to expire with its stream, which the record does not know.
 And 0.7.1 speaks only `copy-messages`, so that call had to stay, and a second way of copying would have added code.
+
+**Review.** A model reviewer who did not write the change read the changed tests. The doors of 1483a7da always send a copy, so the two deleted tests were of older ones only. The expected failures now pass with the same checks.
+`TestEveryKeyframeAtWhichViewersMayEnterHasTheOwedMessages` asks for one more keyframe than it did, and has two more cases. In `timed` it no longer saw how the origin passes on the election's orders, so `TestTheElectionsOrdersDecideWhichKeyframesHaveTheOwedMessages` now does.
+On real processes, viewers lost none of the confirmed messages through takeovers in a row with simulcast, pauses, cuts, emptied origins and `kill -9` of every node. One run lost 11 of 484, where an origin of 0.7.1 took over by its own rule; the same run without old nodes lost none.
+The wait for the disk [was too short](bugs/post-confirmed-before-a-slow-disk.md).

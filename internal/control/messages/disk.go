@@ -105,11 +105,11 @@ func replay(records []record) map[media.StreamID]timed.Copy {
 	return streams
 }
 
-// save has the store's changes written, and waits for that for as long as its patience lasts.
+// save has the store's changes written, and reports whether that was done before its patience ran out.
 // It does not wait behind a write that has already taken longer, so a disk that hangs delays one post and not all.
-func (d *disk) save(patience time.Duration) {
+func (d *disk) save(patience time.Duration) (saved bool) {
 	if d == nil {
-		return
+		return false
 	}
 	d.mu.Lock()
 	done, overdue := d.next, !d.beganAt.IsZero() && time.Since(d.beganAt) >= patience
@@ -121,9 +121,11 @@ func (d *disk) save(patience time.Duration) {
 	if patience > 0 && !overdue {
 		select {
 		case <-done:
+			return d.problem() == nil
 		case <-time.After(patience):
 		}
 	}
+	return false
 }
 
 func (d *disk) problem() error {

@@ -41,7 +41,7 @@ func start(t *testing.T, directory string) *disk {
 
 func (d *disk) post(serial uint64, text string) {
 	d.store.Merge(timed.CopyOf(game, timed.Message{Serial: serial, Text: text}), false)
-	d.save(loneDiskWait)
+	d.save(diskWait)
 }
 
 // expectAfterACrash checks what a process would find that started now.
@@ -87,7 +87,7 @@ func TestTheFileStaysInProportionToWhatIsKept(t *testing.T) {
 			posted := timed.CopyOf(game, timed.Message{Serial: serial, Text: text})
 			posted.Delivered = serial
 			if d.store.Merge(posted, false); serial%atOnce == 0 {
-				d.save(loneDiskWait)
+				d.save(diskWait)
 			}
 		}
 		size, log := testkit.Must(os.Stat(filepath.Join(directory, logName))).Size(), open(directory).store.Log(game)

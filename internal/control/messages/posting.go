@@ -40,16 +40,13 @@ func (s *Service) servePosts() {
 }
 
 // takePost gives a message its place, and writes it to disk, so that it outlasts even the stop of every node at once.
+// If the disk fails or hangs, the nodes that get the copy write it in its place.
 func (s *Service) takePost(_ context.Context, post timed.Post) (timed.Copy, error) {
 	taken, err := s.config.Origin.OrderMessage(post)
 	if err != nil {
 		return taken, err
 	}
-	if len(s.config.Members().Alive) > 1 {
-		s.disk.save(roundTrip)
-	} else {
-		s.disk.save(loneDiskWait)
-	}
+	taken.Unsaved = !s.disk.save(diskWait)
 	return taken, nil
 }
 

@@ -21,8 +21,8 @@ const (
 	postLife = 2500 * time.Millisecond
 	// roundTrip is one across an ocean. A post waits so long for a node or a disk that it can do without.
 	roundTrip = 200 * time.Millisecond
-	// loneDiskWait is how long it waits for the disk of a node that has no other to keep a copy.
-	loneDiskWait = postLife - 5*roundTrip
+	// diskWait is how long it waits for the disk of the origin on air. The rest of its life is for calls, and for other nodes' disks.
+	diskWait = postLife - 5*roundTrip
 	// pollEvery is how often a door asks whether a sender has gone on air, or a message has left its origin.
 	pollEvery = roundTrip / 5
 	// markEvery is how often it is stored that streams still have senders. After a crash, messages may expire so much too early.
@@ -83,9 +83,11 @@ func (s *Service) Run(ctx context.Context) {
 // DiskProblem returns an error if the latest write of messages has failed, or hangs.
 func (s *Service) DiskProblem() error { return s.disk.problem() }
 
-// merge takes another node's copy, as timed.Store.Merge does, and has any new messages written soon.
+// merge takes another node's copy, as timed.Store.Merge does, and has any new messages written soon. It waits for that if they are on no disk yet.
 func (s *Service) merge(theirs timed.Copy) (latest uint64) {
-	if len(theirs.Messages) > 0 {
+	if theirs.Unsaved {
+		defer s.disk.save(roundTrip)
+	} else if len(theirs.Messages) > 0 {
 		defer s.disk.save(0)
 	}
 	if s.config.Origin != nil {

@@ -19,6 +19,8 @@ type Copy struct {
 	Digest uint64 `codec:",omitempty"` // zero from a keeper, whose log may have gaps, and from 0.7.1
 	// Delivered is the serial number up to which no message is owed to viewers.
 	Delivered uint64 `codec:",omitempty"`
+	// Unsaved marks a post that the origin on air could not write to its disk.
+	Unsaved bool `codec:",omitempty" json:"-"`
 }
 
 // idleSince returns when the stream last had a sender, or zero if the copy is no news of that. Two idle nodes must not keep each other's messages alive.
