@@ -155,6 +155,12 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.instance }} cannot deliver its webhooks."
+      - alert: SpillwayWebhooksWithheld
+        expr: spillway_webhooks_withheld > 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "{{ $labels.instance }} sends no webhooks, since it reaches too few nodes to rule out a split."
       - alert: SpillwaySessionLogLosingLines
         expr: increase(spillway_session_log_lost_lines_total[5m]) > 0
         labels: {severity: warn}

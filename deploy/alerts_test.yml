@@ -291,6 +291,8 @@ tests:
       - {series: 'spillway_webhook_failures_total{instance="failing"}', values: 0+1x40}
       - {series: 'spillway_webhooks_pending{instance="busy"}', values: 1x40}
       - {series: 'spillway_webhook_failures_total{instance="busy"}', values: 3x40}
+      - {series: 'spillway_webhooks_withheld{instance="apart"}', values: 2x40}
+      - {series: 'spillway_webhooks_withheld{instance="busy"}', values: 0x40}
       - {series: 'spillway_session_log_lost_lines_total{instance="failing"}', values: 0+1x40}
       - {series: 'spillway_revocation_store_bad{instance="failing"}', values: 1x40}
     alert_rule_test:
@@ -299,6 +301,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warn, instance: failing}
             exp_annotations: {summary: "failing cannot deliver its webhooks."}
+      - alertname: SpillwayWebhooksWithheld
+        eval_time: 130s
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: apart}
+            exp_annotations: {summary: "apart sends no webhooks, since it reaches too few nodes to rule out a split."}
       - alertname: SpillwaySessionLogLosingLines
         eval_time: 130s
         exp_alerts:

@@ -142,7 +142,7 @@ func (n *Node) webhookWarnings() (warnings []string) {
 	if stats.Problem != nil {
 		warnings = append(warnings, fmt.Sprintf("%d webhooks are waiting to be sent again: %v", stats.Pending, stats.Problem))
 	}
-	if stats.Outvoted && stats.Pending > 0 {
+	if stats.Withheld() > 0 {
 		warnings = append(warnings, fmt.Sprintf("%d webhooks are waiting until this origin reaches the other origins, or most of the voters", stats.Pending))
 	}
 	if stats.DiskProblem != nil {
@@ -153,6 +153,7 @@ func (n *Node) webhookWarnings() (warnings []string) {
 
 func (s series) webhooks(stats webhook.Stats) {
 	s.gauge("webhooks_pending", "Events that no origin is known to have delivered.", float64(stats.Pending))
+	s.gauge("webhooks_withheld", "Events that wait because this origin may be on the side of a split that sends none.", float64(stats.Withheld()))
 	s.counter("webhooks_delivered_total", "Events that this origin has delivered.", stats.Delivered)
 	s.counter("webhook_failures_total", "Attempts that failed.", stats.Failed)
 	s.counter("webhooks_dropped_total", "Events that were given up.", stats.Dropped)

@@ -25,9 +25,11 @@ func init() {
 	schedules["webhooks-origins-take-turns"] = schedule{webhooksOriginsTakeTurns, 4}
 	schedules["webhooks-past-a-cut-link"] = schedule{webhooksPastACutLink, 4}
 	schedules["webhooks-of-both-sides"] = schedule{webhooksOfBothSides, 20}
+	schedules["webhooks-of-a-newcomer-to-a-split"] = schedule{webhooksOfANewcomerToASplit, 12}
 	schedules["webhooks-outlast-their-origin"] = schedule{webhooksOutlastTheirOrigin, 4}
 	schedules["webhooks-beside-packagers"] = schedule{webhooksBesidePackagers, 8}
 	schedules["webhooks-without-the-only-voter"] = schedule{webhooksWithoutTheOnlyVoter, 4}
+	addKnownIssue("the-only-voter-restarts-in-a-split", theOnlyVoterRestartsInASplit, `cannot follow the event before it`)
 }
 
 // receiver is an operator's back end.
@@ -185,9 +187,7 @@ func webhooksOfBothSides(w *world) {
 	var last *sender
 	both, first := w.origins, between(w, 0, 2)%2
 	for _, origin := range []*server{both[first], both[1-first]} {
-		w.origins = []*server{origin} // the sender's doors
-		last = w.publish("?origin=" + origin.name)
-		w.origins = both
+		last = w.publishThrough(origin)
 		time.Sleep(between(w, 3*time.Second, 20*time.Second))
 	}
 	if w.expectAChain(r.events); len(r.events) < 3 {
@@ -206,6 +206,68 @@ func webhooksOfBothSides(w *world) {
 	if ends := slices.DeleteFunc(r.events, func(e webhook.Payload) bool { return e.Data.Live }); len(ends) != 2 || ends[1].Data.Reason != webhook.Stopped {
 		w.failf("the ends are %+v", ends)
 	}
+}
+
+// webhooksOfANewcomerToASplit restarts an origin in the split of a fleet with one voter, so that it must learn anew who the members are.
+// Then each side gets a sender.
+func webhooksOfANewcomerToASplit(w *world) {
+	voter, restarted := oneOf(w, 0, 1, 2, 3), oneOf(w, 0, 1)
+	if restarted == voter {
+		restarted = 1 - voter
+	}
+	r := w.receiveWebhooks(oneOf(w, false, true))
+	w.startIdleWithOneVoter(voter, 2, 3)
+	heal := w.divide([]*server{w.origins[1], w.edges[1]})
+	time.Sleep(between(w, 0, 12*time.Second))
+	w.kill(w.origins[restarted])()
+	for _, origin := range w.inAnyOrder(w.origins) {
+		time.Sleep(between(w, time.Second, 5*time.Second))
+		w.publishThrough(origin)
+	}
+	time.Sleep(30 * time.Second)
+	w.expectAChain(r.events)
+	heal()
+	time.Sleep(30 * time.Second)
+	slices.SortFunc(r.events, func(a, b webhook.Payload) int { return a.Timestamp.Compare(b.Timestamp) })
+	if w.expectAChain(r.events); !r.events[len(r.events)-1].Data.Live {
+		w.failf("after the heal the receiver has the stream off air")
+	}
+}
+
+// theOnlyVoterRestartsInASplit has a start waiting on its disk, and takes itself for the whole fleet.
+func theOnlyVoterRestartsInASplit(w *world) {
+	r := w.receiveWebhooks(true)
+	w.startIdleWithOneVoter(1, 3)
+	w.divide([]*server{w.origins[1], w.edges[1]})
+	for _, origin := range w.origins {
+		w.publishThrough(origin)
+		time.Sleep(10 * time.Second)
+	}
+	w.kill(w.origins[1])()
+	time.Sleep(10 * time.Second)
+	w.expectAChain(r.events)
+}
+
+// startIdleWithOneVoter starts two origins and one of some numbers of edges, and ends the stream. The voter is an index into the origins and then the edges.
+func (w *world) startIdleWithOneVoter(voter int, edges ...int) {
+	configure := w.configure
+	w.configure = func(s *server, config *node.Config) {
+		configure(s, config)
+		config.Join, config.Voters = []string{slices.Concat(w.origins, w.edges)[voter].at(gossipPort)}, nil
+	}
+	l, _ := w.smallLayout(seats, 2)
+	l.origins, l.edges = 2, oneOf(w, edges...)
+	w.start(l)
+	time.Sleep(2 * time.Second)
+	w.sender.leave()
+	time.Sleep(5 * time.Second)
+}
+
+// publishThrough starts a sender that knows only one origin's door.
+func (w *world) publishThrough(origin *server) *sender {
+	defer func(all []*server) { w.origins = all }(w.origins)
+	w.origins = []*server{origin}
+	return w.publish("?origin=" + origin.name)
 }
 
 // webhooksOutlastTheirOrigin has one origin send a start while the other is away. That one is back only after the first has gone.

@@ -52,6 +52,7 @@ func OpenDeposits(path string, log *slog.Logger) (*replica.Set[Deposit], error) 
 // KeepDeposits makes a node that is no origin answer as one of the panel.
 func KeepDeposits(deposits *replica.Set[Deposit], p peers.Peers) {
 	replica.Share(deposits, p, depositsName, nil)
+	serveStandIns(p)
 }
 
 // adoptDeposits takes in what other origins have left for the same receiver.
@@ -62,7 +63,7 @@ func (s *Service) adoptDeposits(deposits []Deposit) {
 			histories = append(histories, d.History.clone())
 		}
 	}
-	_, _ = s.adopt(context.Background(), histories) // it cannot fail
+	s.adoptFromApart(histories)
 }
 
 // consultPanel exchanges histories with the panel, and reports whether that has sided with this origin.
@@ -73,7 +74,7 @@ func (s *Service) consultPanel(ctx context.Context, silent []string) bool {
 	answers, reached := make(chan string, len(called)), map[string]bool{}
 	for _, name := range called {
 		go func() {
-			if !s.exchange(ctx, name) {
+			if !s.exchange(ctx, name) || !s.listsStandInsOf(ctx, name) {
 				name = ""
 			}
 			answers <- name

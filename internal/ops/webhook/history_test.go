@@ -139,6 +139,22 @@ func TestASessionThatWaitedBeyondASplitGetsNoEndForTheAgeOfItsCopy(t *testing.T)
 	}
 }
 
+// Both sides have waited, and reach the panel one after the other.
+func TestAStartWaitsForALaterOneThatMayBeUnderWay(t *testing.T) {
+	for delivers, want := range map[bool]string{true: "", false: "started 100, takeover 105"} {
+		var earlier, later tracker
+		showRounds(&earlier, 100, 130, onAirSince(100))
+		showRounds(&later, 105, 130, onAirSince(105))
+		earlier.adoptFromApart(time.Unix(130, 0), later.changedSince(0))
+		expectSent(t, &earlier, 139, 0, "")
+		if delivers {
+			expectSent(t, &later, 139, 0, "started 105")
+			earlier.adoptFromApart(time.Unix(140, 0), later.changedSince(0))
+		}
+		expectSent(t, &earlier, 145, 0, want)
+	}
+}
+
 func TestOriginsThatSeeDifferentSessionsDoNotOutbidEachOther(t *testing.T) {
 	var near, far tracker
 	both := onAirSince(100)

@@ -55,6 +55,23 @@ func (t *tracker) change(now time.Time, s *stream, edit func()) {
 	}
 }
 
+// adoptFromApart merges in the histories of origins that may not know this one's events. Their pending events may be under way.
+// If one of those turns out to have been delivered as a start, no earlier start may follow it, so that waits until it is known.
+func (t *tracker) adoptFromApart(now time.Time, histories []History) {
+	for _, other := range histories {
+		s := t.streams[other.Latest.Airing.Stream]
+		if s == nil || len(s.Pending) == 0 || !s.Latest.live() {
+			continue
+		}
+		known := s.events()
+		isLaterNews := func(e Event) bool { return e.live() && e.At > s.Pending[0].At && !slices.ContainsFunc(known, e.sameID) }
+		if slices.ContainsFunc(other.Pending, isLaterNews) {
+			s.heldUntil = now.Add(standInDelay)
+		}
+	}
+	t.adopt(now, histories)
+}
+
 // noteDelivered takes the IDs of events that other origins have delivered.
 func (t *tracker) noteDelivered(now time.Time, ids map[string]bool) {
 	for _, s := range t.streams {
@@ -76,7 +93,7 @@ func (t *tracker) due(now time.Time, rank int, stored uint64) (event Event, ok b
 			continue
 		}
 		came := s.arrivals[s.Pending[0].ID]
-		if came.version > stored || now.Sub(came.at) < time.Duration(rank)*standInDelay {
+		if s.Pending[0].Type == Started && now.Before(s.heldUntil) || came.version > stored || now.Sub(came.at) < time.Duration(rank)*standInDelay {
 			continue
 		}
 		if first == nil || cmp.Or(s.retryAt.Compare(first.retryAt), came.at.Compare(firstCame)) < 0 {

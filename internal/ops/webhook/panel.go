@@ -2,13 +2,19 @@ package webhook
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/peers"
+	"spillway.example/spillway/internal/control/rpc"
 )
 
 // An origin that cannot reach all the others may be on either side of a split. It sends only while it reaches
 // most of the panel, which can be so on one side only.
+
+// standInsCall asks a node which members it would put on the panel in place of too few voters.
+const standInsCall rpc.Method[struct{}, []string] = "webhook-stand-ins"
 
 const (
 	// fewestVoters is the shortest list of voters that outlasts the loss of one.
@@ -22,6 +28,8 @@ type Fleet interface {
 	Voters() fleet.Voters
 	// GrantsNothing reports whether a voter is known to take nobody's calls.
 	GrantsNothing(fleet.Voter) bool
+	// HiddenOrigin names an origin that may be running, although this node has never met it.
+	HiddenOrigin() (name string, found bool)
 	// Stopped reports whether a member is known not to be running.
 	Stopped(name string) bool
 }
@@ -30,7 +38,7 @@ type Fleet interface {
 // A voter that this origin has never met has the empty name.
 type panel []string
 
-// choosePanel returns the voters, or if those are too few, the first members: origins, then relays, then the rest.
+// choosePanel returns the voters, or if those are too few, the members that stand in.
 // It leaves out those that take no side: the stopped, and those of a release that keeps no histories.
 // An origin that does not know of a stop only asks more of itself.
 func (s *Service) choosePanel() (seats panel) {
@@ -41,16 +49,46 @@ func (s *Service) choosePanel() (seats panel) {
 		}
 	}
 	if len(voters) < fewestVoters {
-		for _, name := range slices.Concat(s.config.Running(fleet.Origin), s.config.Running(fleet.Relay), s.config.Running("")) {
-			if len(seats) < panelSize && !slices.Contains(seats, name) {
-				seats = append(seats, name)
-			}
+		if len(seats) > 0 || s.hasUnlistedOrigin() { // it may list only its own side of a split, which would then stand in for the whole
+			return panel{""}
 		}
+		seats = standIns(s.config.Peers)
 	}
 	return seats.without(func(name string) bool {
 		member, met := view.Find(name)
 		return met && !member.KeepsHistories
 	})
+}
+
+// standIns returns the first members that a node lists: origins, then relays, then the rest.
+func standIns(p peers.Peers) (names []string) {
+	for _, name := range slices.Concat(p.Running(fleet.Origin), p.Running(fleet.Relay), p.Running("")) {
+		if len(names) < panelSize && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+func serveStandIns(p peers.Peers) {
+	standInsCall.Handle(p.Calls, func(context.Context, struct{}) ([]string, error) { return standIns(p), nil })
+}
+
+// listsStandInsOf reports whether this origin knows of every member that another node would put on the panel.
+// Gossip does not tell a node that has just started of those that it suspects, as it does early in a split.
+func (s *Service) listsStandInsOf(ctx context.Context, node string) bool {
+	if node == s.config.Name || len(s.config.Fleet.Voters()) >= fewestVoters {
+		return true
+	}
+	theirs, answered := peers.Call(ctx, s.config.Peers, []string{node}, standInsCall, struct{}{})[node]
+	listed := s.config.Running("")
+	return answered && !slices.ContainsFunc(theirs, func(name string) bool { return !slices.Contains(listed, name) })
+}
+
+// hasUnlistedOrigin reports whether another node has told of an origin that is not among the members, even as absent.
+func (s *Service) hasUnlistedOrigin() bool {
+	name, hidden := s.config.Fleet.HiddenOrigin()
+	return hidden && !slices.Contains(s.config.Running(fleet.Origin), name)
 }
 
 func (p panel) without(leftOut func(name string) bool) panel {

@@ -84,6 +84,14 @@ type Stats struct {
 	DiskProblem                error
 }
 
+// Withheld returns how many events wait because the origin is outvoted.
+func (s Stats) Withheld() int {
+	if s.Outvoted {
+		return s.Pending
+	}
+	return 0
+}
+
 // New reads what an earlier process has left, and makes the origin answer the others.
 func New(config Config) (*Service, error) {
 	s := &Service{config: config, client: newClient(config.Host), delivered: map[string]time.Time{}, deposited: map[string]uint64{}, roundAt: time.Now(), ranAt: time.Now()}
@@ -100,6 +108,7 @@ func New(config Config) (*Service, error) {
 	}
 	s.adoptDeposits(config.Deposits.All())
 	s.deposits = replica.Share(config.Deposits, config.Peers, depositsName, s.adoptDeposits)
+	serveStandIns(config.Peers)
 	reportCall.Handle(config.Calls, s.report)
 	historyCall.Handle(config.Calls, s.page)
 	shareCall.Handle(config.Calls, s.adopt)

@@ -133,6 +133,12 @@ func (s *Service) adopt(_ context.Context, histories []History) (struct{}, error
 	return struct{}{}, nil
 }
 
+func (s *Service) adoptFromApart(histories []History) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tracker.adoptFromApart(time.Now(), histories)
+}
+
 // adoptFrom fetches an origin's histories, and reports whether it got them all.
 func (s *Service) adoptFrom(ctx context.Context, origin string) bool {
 	for after := ""; ; {
@@ -140,7 +146,7 @@ func (s *Service) adoptFrom(ctx context.Context, origin string) bool {
 		if len(page) == 0 {
 			return answered
 		}
-		_, _ = s.adopt(ctx, page) // it cannot fail
+		s.adoptFromApart(page)
 		after = page[len(page)-1].name()
 	}
 }

@@ -39,6 +39,7 @@ type stream struct {
 	latestAt  time.Time          // when Latest came to this origin
 	missingAt time.Time          // the first round since it was last seen on air; zero while it is
 	offAirAt  time.Time          // since when every round has confirmed that it is off air
+	heldUntil time.Time          // until when no start is sent, since another origin may be sending a later one
 	arrivals  map[string]arrival // of the pending events, by ID
 	attempts
 }

@@ -45,24 +45,29 @@ func TestAnEventIsSentAlthoughAnotherOriginDeliversALaterOneFirst(t *testing.T) 
 
 // Three origins see changes of sender, deliver events and hear from each other, each at random and on its own. Then all is well.
 func TestEveryEventIsDeliveredWhateverOriginsMiss(t *testing.T) {
-	deliverAtRandom(t, isNeedless)
+	deliverAtRandom(t, func(event Event, received []Event, knew knowledge) bool {
+		return isNeedless(event, received) || isOverlapped(event, received, knew)
+	})
 }
 
 // See journal/bugs/webhooks-that-cannot-follow-each-other.md.
 func TestAnEndIsNotDroppedForThatOfAnotherSession(t *testing.T) {
-	deliverAtRandom(t, func(event Event, received []Event) bool {
+	deliverAtRandom(t, func(event Event, received []Event, _ knowledge) bool {
 		next, _ := slices.BinarySearchFunc(received, event, byTime)
 		endsWhatIsOnAir := !event.live() && received[next-1].live() && received[next-1].Airing.is(event.Airing)
 		return !endsWhatIsOnAir || next == len(received) || received[next].live() || received[next].Airing.is(event.Airing)
 	})
 }
 
+// knowledge has, for the ID of each delivered event, the events that its origin had as it sent that.
+type knowledge map[string][]Event
+
 // deliverAtRandom requires each event to be delivered or excused, and the receiver to end with the right state.
-func deliverAtRandom(t *testing.T, excused func(event Event, received []Event) bool) {
+func deliverAtRandom(t *testing.T, excused func(event Event, received []Event, knew knowledge) bool) {
 	for seed := range uint64(500) {
 		random, now := rand.New(rand.NewPCG(seed, 0)), time.UnixMilli(1e6)
 		origins := []*tracker{{}, {}, {}}
-		made, delivered := map[Event]bool{}, map[string]bool{}
+		made, delivered, knew := map[Event]bool{}, map[string]bool{}, knowledge{}
 		var report Report
 		var received []Event // the first of each ID
 		observe := func(origin *tracker) {
@@ -74,7 +79,7 @@ func deliverAtRandom(t *testing.T, excused func(event Event, received []Event) b
 		deliver := func(origin *tracker) {
 			if event, due := origin.due(now, 0, origin.version); due {
 				if !delivered[event.ID] {
-					received = append(received, event)
+					received, knew[event.ID] = append(received, event), origin.streams[game].events()
 				}
 				delivered[event.ID] = true
 				origin.finish(now, event, true)
@@ -104,7 +109,7 @@ func deliverAtRandom(t *testing.T, excused func(event Event, received []Event) b
 		received = append(received, Event{})
 		slices.SortFunc(received, byTime)
 		for event := range made {
-			if !delivered[event.ID] && !excused(event, received) {
+			if !delivered[event.ID] && !excused(event, received, knew) {
 				t.Fatalf("seed %d: %+v is not among %+v", seed, event, received)
 			}
 		}
@@ -115,14 +120,18 @@ func deliverAtRandom(t *testing.T, excused func(event Event, received []Event) b
 	}
 }
 
-// isNeedless reports whether the receiver already has an event's state for its time, or the next one rules the event out.
-// That is so for an end before any but a start, and for a start before another.
+// isNeedless reports whether the receiver already has an event's state for its time, or the event is an end that the next one rules out.
 func isNeedless(event Event, received []Event) bool {
 	next, _ := slices.BinarySearchFunc(received, event, byTime)
-	if received[next-1].sameState(event) || next == len(received) {
-		return received[next-1].sameState(event)
-	}
-	return !event.live() && received[next].Type != Started || event.live() && !received[next-1].live() && received[next].Type == Started
+	return received[next-1].sameState(event) || !event.live() && next < len(received) && received[next].Type != Started
+}
+
+// isOverlapped reports whether an event puts a session on air between an end and a start that the receiver has had,
+// and that start came from an origin that had not heard of the event.
+func isOverlapped(event Event, received []Event, knew knowledge) bool {
+	next, _ := slices.BinarySearchFunc(received, event, byTime)
+	ok := event.live() && !received[next-1].live() && next < len(received) && received[next].Type == Started
+	return ok && !slices.ContainsFunc(knew[received[next].ID], event.sameID)
 }
 
 func TestAnOutageThatNoOriginSawEndsTheStreamOnceAnEdgeRulesOutTheOthers(t *testing.T) {
