@@ -98,6 +98,9 @@ func (t *Tail) Update(now, sentAt mono.Time, said *wire.OnAir, sampleLife time.D
 	}
 	// Of two accounts of one frame, the one with the earlier upper bound is the more exact.
 	frameAt, doubt := sentAt.Add(-said.Age), said.Doubt+now.Sub(sentAt)
+	if order >= 0 && frameAt.Sub(t.FrameAt) > trail.SettleTime { // an account has only the latest samples
+		t.Samples.NoteGap(frameAt)
+	}
 	if order > 0 || order == 0 && (said.Position > t.position || said.Position == t.position && frameAt.Add(doubt) < t.FrameAt.Add(t.doubt)) {
 		t.position, t.FrameAt, t.doubt, t.HasAudio = said.Position, frameAt, doubt, said.HasAudio
 	}

@@ -2,6 +2,7 @@ package trail
 
 import (
 	"slices"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 )
@@ -27,7 +28,8 @@ const (
 
 // Likeness compares a sender's samples with those on air. Its zero value is ready.
 type Likeness struct {
-	unmatched []sample // since the latest that the other had too, oldest first
+	unmatched []sample      // since the latest that the other had too, oldest first
+	trail     time.Duration // by that one
 	verdict   Verdict
 }
 
@@ -42,21 +44,26 @@ func (l *Likeness) Read(ref Reference) Verdict {
 	for i, s := range slices.Backward(l.unmatched) {
 		if aired, found := ref.Aired.samples[s.digest]; found && (aired.repeated || s.captured.Sub(aired.at) <= ref.Limit) {
 			l.unmatched, l.verdict = l.unmatched[i+1:], Alike
+			if !aired.repeated {
+				l.trail = max(s.captured.Sub(aired.at), 0)
+			}
 			break
 		}
 	}
-	// The other can have had only the samples of its own turn on air.
-	first := slices.IndexFunc(l.unmatched, func(s sample) bool { return ref.Aired.BeganBefore(s.captured) })
-	if first < 0 {
-		return l.verdict
+	// A sample counts against the sender only if its match would have been heard of. A connection can lose a keyframe, so after a match it takes two.
+	missed := l.unmatched
+	for len(missed) > 0 && !ref.Aired.wholeSince(missed[0].captured.Add(-l.trail)) {
+		missed = missed[1:]
 	}
-	missed, waited := l.unmatched[first:], ref.FrameAt.Sub(l.unmatched[first].captured)
+	if l.verdict == Alike {
+		missed = missed[min(1, len(missed)):]
+	}
+	overlaps := func(s sample) bool { return ref.Aired.BeganBefore(s.captured) && s.captured < ref.FrameAt }
 	switch {
-	case l.verdict == Alike && (len(missed) < 2 || ref.FrameAt.Sub(missed[1].captured) < CompareTime): // a connection can lose a keyframe
-	case waited >= CompareTime:
+	case len(missed) > 0 && ref.FrameAt.Sub(missed[0].captured) >= CompareTime:
 		l.verdict = Foreign
-	case waited > 0:
-		l.verdict = max(l.verdict, Doubtful)
+	case l.verdict == Untested && slices.ContainsFunc(l.unmatched, overlaps):
+		l.verdict = Doubtful
 	}
 	return l.verdict
 }

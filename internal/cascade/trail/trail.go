@@ -68,6 +68,7 @@ type Aired struct {
 	samples          map[int64]airedSample
 	prunedAt         mono.Time
 	firstAt          mono.Time             // when the earliest was on air
+	gapUntil         mono.Time             // samples that were on air before this may be missing
 	earlier          map[int64]airedSample // of the loop that the senders before this one played
 	round            round                 // of the latest sample that was on air before
 }
@@ -119,6 +120,12 @@ func (a *Aired) ChangeSender() {
 
 // BeganBefore reports whether the sender had a sample on air before the given time.
 func (a *Aired) BeganBefore(at mono.Time) bool { return a.firstAt != 0 && a.firstAt < at }
+
+// NoteGap says that samples which were on air before the given time may not have been heard of.
+func (a *Aired) NoteGap(until mono.Time) { a.gapUntil = until }
+
+// wholeSince reports whether the sender has been on air since the given time, and all its samples since then are here.
+func (a *Aired) wholeSince(at mono.Time) bool { return a.BeganBefore(at) && a.gapUntil < at }
 
 // latestAt returns the time of the latest video sample, or of the latest audio sample if there is no video.
 func (a *Aired) latestAt() mono.Time { return cmp.Or(a.VideoAt, a.AudioAt) }
