@@ -3,6 +3,8 @@ package origin
 import (
 	"testing"
 	"time"
+
+	"github.com/pion/rtp"
 )
 
 // The discarded backlog has broken its chain, and no other origin can have asked it yet.
@@ -38,4 +40,21 @@ func TestAPictureThatAStallCutInTwoDoesNotGoAheadOfTheRest(t *testing.T) {
 	}
 	c.rest()
 	c.wantAllBut(0, 0)
+}
+
+// The pause begins at any tick between two frames. After it, part of a picture comes before the first tick does.
+func TestALongPauseDoesNotCountAsATimeWithoutFrames(t *testing.T) {
+	for ticks := range time.Duration(8) {
+		r := newRig(t, 360)
+		r.run(time.Second + ticks*tickEvery)
+		r.now = r.now.Add(refusedLimit + time.Second)
+		r.run(backlogTime)
+		path := r.lose
+		r.lose = func(p *rtp.Packet) bool { return p.Marker }
+		r.capture()
+		r.instant, r.lose = r.instant+1, path
+		if r.run(5 * time.Second); r.closed != nil {
+			t.Errorf("closed with %v", r.closed)
+		}
+	}
 }
