@@ -136,8 +136,8 @@ func (s *sender) diagnoseTrail(now mono.Time) []Warning {
 	if hold.While(&s.health.needsTrailSince, s.orders.NeedsTrail, now); !s.orders.NeedsTrail || now.Sub(s.health.needsTrailSince) < signal.DefaultTrail {
 		return nil
 	}
-	return []Warning{{NeedsTrail, fmt.Sprintf("it states no trail and seems to be another encoder than the last on air, so it will be closed, "+
-		"or wait %v if that one has failed; add trail= with the most by which it can be later", signal.UnknownTrail)}}
+	return []Warning{{NeedsTrail, fmt.Sprintf("it states no trail and seems to be another encoder than the last on air, so it cannot stand by for that one, "+
+		"and would wait %v to take over; add trail= with the most by which it can be later", signal.UnknownTrail)}}
 }
 
 func (s *sender) diagnose(now mono.Time, t *upTrack) (warnings []Warning) {

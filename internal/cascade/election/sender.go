@@ -36,7 +36,7 @@ type Orders struct {
 	MayAsk      bool           // it is on air or about to be, so its keyframes are worth asking for
 	Shared      bool           // another connection may have its encoder, so each request needs a permit
 	Trail       time.Duration  // what a takeover by the sender would skip now; zero while it is on air
-	NeedsTrail  bool           // it states none and seems to be another encoder, so it will be closed unless that is disproved
+	NeedsTrail  bool           // it states none and seems to be another encoder, so it displaces no sender, and is closed unless it outranks the one on air
 	Taken       media.Position // its frames up to this one are known to have left the origin
 	MostWatched bool           // its stream has one of the largest audiences of a fleet with many streams. The tree sets it
 	Silent      bool           // the sender is to get no RTCP, so that one which can publish elsewhere does

@@ -37,7 +37,7 @@ type standing struct {
 	heedsCutoff    bool      // its number can be compared with the stream's cutoff
 	surplus        bool      // the fleet has no room for its stream
 	outrankedSince mono.Time // zero if it is not
-	dismissedSince mono.Time // since when it has been due to be closed for want of a trail, or zero
+	dismissedSince mono.Time // since when it has been ruled out as a standby for want of a trail, or zero
 	holdOff        hold.Off  // from displacing another, after its own frames did not reach viewers
 	othersUntil    mono.Time // until when another sender of the stream may be connected, as far as the children have told
 }
@@ -92,7 +92,7 @@ func (s *Sender) refusal() error {
 // WHIP can give a reason only by refusing an offer. The one after that is compared anew, and none is refused unless another sender lives.
 func (s *Sender) owedRemedy(now mono.Time) bool {
 	c := s.contest
-	anotherLives := c.Source.Priority != s.rank.Priority && !c.Ended && c.delivering(now) && c.heardAt.Sub(c.FrameAt) < reportLife
+	anotherLives := c.Source.Priority > s.rank.Priority && !c.Ended && c.delivering(now) && c.heardAt.Sub(c.FrameAt) < reportLife
 	dismissedAt := c.DismissedAt(now, s.rank.Priority)
 	return s.rank.StandsBy && !s.rank.Trail.Stated && anotherLives && dismissedAt != 0 && dismissedAt.Sub(c.remedyAt) > trail.CompareTime
 }
@@ -143,8 +143,10 @@ func (s *Sender) reviewStanding(now mono.Time, sending Sending) error {
 		return s.refusal()
 	}
 	// Its claims tell the other origins first, since it may connect to any of them next.
+	// A primary that has come back stays. The sender on air is then its standby, and may be the only other one.
 	_, foreign := s.candidate.Unmeasurable()
-	if hold.While(&st.dismissedSince, foreign && c.delivering(now), now); st.dismissedSince != 0 && now.Sub(st.dismissedSince) > carriedLife {
+	hold.While(&st.dismissedSince, foreign && c.delivering(now), now)
+	if st.dismissedSince != 0 && now.Sub(st.dismissedSince) > carriedLife && s.rank.Priority <= c.Source.Priority {
 		return errNeedsTrail
 	}
 	return nil

@@ -132,7 +132,7 @@ const mostNamed = 12
 func (f Fleet) writeWarnings(w io.Writer) {
 	subjects := map[string][]string{}
 	if streams := f.unableToReturn(); len(streams) > 0 {
-		subjects["the sender on air states no trail, so it cannot come back after a takeover by another encoder; give it trail= too"] = streams
+		subjects["the sender on air states no trail, so it cannot take the stream back from another encoder; give it trail= too"] = streams
 	}
 	for _, sender := range f.Senders {
 		for _, warning := range sender.Warnings {

@@ -105,7 +105,7 @@ func TestARestartedEncoderWaitsOnlyForItsTrail(t *testing.T) {
 	})
 }
 
-// It gives no resume= and states no trail, but its sessions share a name, as the gateway's do, and those of OBS or of one browser's track.
+// It gives no resume= and states no trail, but its sessions share a name, as the gateway's do, and those of OBS.
 func TestARestartOfTheSameSourceWaitsForNoTrail(t *testing.T) {
 	eachSeed(t, 40, func(w *world) {
 		w.delay = everywhere(40 * time.Millisecond)

@@ -7,6 +7,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/trail"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/lab/link"
 )
 
 // lateStandby has a second encoder that states no trail, and is later than the default allows for. It has yet to connect.
@@ -115,5 +116,46 @@ func TestAConnectionThatTrailsFarIsMeasuredOnceItHasComeBack(t *testing.T) {
 		foretold := standby.session.poll(standby).Trail
 		w.require((foretold-standby.behind).Abs() < 300*time.Millisecond, "a trail of %v is reported as %v", standby.behind, foretold)
 		w.requireStates(primary, standby)
+	})
+}
+
+// An origin that is cut off or paused hears of none of the keyframes on air, which says nothing of whose they are.
+func TestAConnectionOfTheSameEncoderIsNotClosedAfterALongFault(t *testing.T) {
+	eachSeed(t, 30, func(w *world) {
+		primary, standby := w.inTurn(stockEncoder, pairings[0][0], pairings[0][1])
+		primary.unstated, standby.unstated, primary.stock, standby.stock = true, true, true, true
+		standby.lag, standby.dialAt = w.upTo(5*time.Second), 0
+		w.run(2 * trail.CompareTime)
+		w.impairAll(standby.prefer, link.Settings{Cut: link.Both})
+		w.run(trail.CompareTime + w.upTo(3*trail.CompareTime))
+		w.impairAll(standby.prefer, link.Settings{})
+		w.run(3 * trail.CompareTime)
+		w.require(primary.refusal == nil && standby.refusal == nil, "they were told %v and %v", primary.refusal, standby.refusal)
+		w.requireStates(primary, standby)
+	})
+}
+
+// Only the standby states a trail, as a slate does. The primary may be the later of the two, so it cannot displace that. But it is all that the stream has left.
+func TestAPrimaryWithoutATrailStaysConnectedBehindItsStandby(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		primary, standby := w.twoEncoders(stockEncoder, pairings[0], signal.Trail{})
+		standby.rank.Trail, standby.behind, standby.chunks, standby.dialAt = standbyTrail(signal.Trail{}), 0, 3, 0
+		w.run(5 * time.Second)
+		mend := w.breakSender(primary, int(w.seed))
+		primary.behind += w.upTo(8 * time.Second)
+		w.run(8 * time.Second)
+		mend()
+		w.run(trail.CompareTime)
+		w.requireFlow(2*trail.CompareTime, 200*time.Millisecond)
+		w.require(primary.refusal == nil, "the primary was told %v", primary.refusal)
+		w.requireStates(standby, primary)
+
+		standby.leave(w.seed%2 == 0)
+		if standby.dialAt = mono.Never; w.seed%3 == 0 { // it starts again just then
+			primary.leave(true)
+			primary.prefer = pick(w, w.origins)
+		}
+		w.run(signal.UnknownTrail + 5*time.Second)
+		w.requireStates(primary)
 	})
 }
