@@ -12,36 +12,25 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
-- [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
-- [A replay's last take without video shows an earlier picture](last-take-shows-an-earlier-picture.md)
-- [A take's last pictures lengthen a silence that the replay has listed](late-pictures-lengthen-a-listed-silence.md)
 - [Video that comes after its audio lengthens a takeover between a gateway's sessions](late-video-lengthens-a-twins-takeover.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
-- [A migrated viewer misses a keyframe that a reconnecting one gets](migrant-misses-a-keyframe.md)
-- [Chromium's own player goes back to where it joined after a break](native-player-goes-back-after-a-pause.md)
-- [Chromium's own player fails if it has loaded everything before it plays](native-player-loads-before-it-plays.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
-- [While an origin is dead, ends are late or missing unless an upgraded edge runs](no-end-without-a-new-edge.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
-- [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
-- [Replays go wrong where the video pauses and the sound goes on](replays-of-a-still-picture.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [An audience of under 50 overfills a path that is not stated](small-audience-overfills-its-path.md)
-- [Sound that stops in its first segment renumbers a growing replay](sound-stops-in-its-first-segment.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
-- [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
+- [Three freezes that the known issues listed without a record](unrecorded-freezes.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
-- [`revoke` names a node that was drained while a voter was down](voter-misses-a-drain.md)
 
 ## Partly fixed
 
@@ -59,58 +48,49 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
-- [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
-- [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
 - [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
 - [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [An edge that serves a stock client in the interim repairs nothing](interim-edge-gets-no-feedback.md)
+- [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Two encoders whose video came after their audio repeated frames across a cut](late-video-repeats-across-a-cut.md)
 - [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
-- [A long break within a group of pictures](long-break-within-a-group.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
-- [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
-- [A recording lacks AAC without a warning](missing-aac-is-not-counted.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
 - [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
 - [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
-- [Chromium's own player has sound and picture apart](native-player-is-out-of-step.md)
+- [Chromium's own player goes back to where it joined after a break](native-player-goes-back-after-a-pause.md)
+- [Chromium's own player fails if it has loaded everything before it plays](native-player-loads-before-it-plays.md)
 - [An edge's death uncovered other edges' sessions for a quarter of a second](new-panel-uncovers-sessions.md)
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
 - [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
 - [A zone's only other edge drops sessions that would fit it 2 s later](one-neighbour-drops-sessions.md)
-- [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
-- [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
 - [With every origin down, edges work harder than they did sending](outage-costs-more-than-sending.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
-- [A pause inside a stored segment loses the pictures after it](pause-inside-a-stored-segment.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
 - [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
-- [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
-- [A post that was repeated with its key during a cut came twice](repeated-post-numbered-twice.md)
-- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
-- [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
+- [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
+- [An origin that restarted in a split took its side for most of the fleet](restarted-origin-counts-its-own-side.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [A fleet with 2,000 streams did not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Some peers fill the send buffer that all share](send-buffer.md)
 - [A crowd of senders stalled the other origins](senders-crowd-stalls-origins.md)
 - [On a path shaped by a token bucket, a full edge never settled](shaped-path-never-settles.md)
-- [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A path that narrows behind a short queue sheds viewers who fit](short-queue-sheds-viewers-who-fit.md)
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [`links/snug` fails in some runs](snug-link.md)
 - [A sender whose picture had stopped lost its sound when it published again](sound-waits-for-a-picture.md)
 - [Frames that an outage had held up were taken for live](stale-frames-taken-for-live.md)
-- [A still picture at a sender's start renumbers a growing replay](still-first-picture-renumbers-a-replay.md)
 - [A damaged packet that reads as an SPS stops the video](stray-sps-stops-video.md)
 - [A backup wins the succession of a session that it has just forgotten](succession-won-for-a-forgotten-session.md)
+- [A takeover on the default trail freezes video for over 3 s](takeover-skips-the-default-trail.md)
 - [Tests need a prompt machine](tests-need-a-prompt-machine.md)
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
 - [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
@@ -119,10 +99,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
-- [The changelog's upgrade step closed the doors of the release before](upgrade-step-closes-old-doors.md)
-- [Origins forgot an ended stream after an hour, and sent wrong webhooks](webhooks-forget-after-an-hour.md)
-- [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
-- [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 
 ## Fixed
 
@@ -179,6 +155,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
 - [The Varnish rules refuse replays while no origin runs](cache-refuses-replays-without-an-origin.md)
 - [The cache shares one viewer's refusal](cache-shares-one-viewers-refusal.md)
+- [The player decoded captions twice, and showed a former sender's](captions-come-again.md)
 - [Behind a deep queue, catching up kept the fleet dark](catching-up-fills-a-queue.md)
 - [A certificate that no client accepts gets no warning](certificates-that-clients-reject.md)
 - [A good chain was refused, and a cut one taken](chain-misjudged.md)
@@ -215,10 +192,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that dies just after losing renewals leaves sessions behind](death-after-lost-renewals.md)
 - [Refusals multiply, because decoded structs share their maps](decoded-structs-share-their-maps.md)
 - [A deleted recording is called unavailable once a packager has left](deleted-recording-called-unavailable.md)
+- [Stock viewers got delta frames without their references during ICE restarts](delta-frames-after-a-jump.md)
 - [A keyframe that a client has discarded is sent again](discarded-keyframe-is-sent-again.md)
 - [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
 - [A door took an edge that held its offer in line for one that did not answer](door-gives-up-an-offer-in-line.md)
 - [A restart of the only origin brought an older message back as the latest](door-offers-an-old-message.md)
+- [A packager's own downtime leaves no trace in its recording](downtime-is-not-counted.md)
 - [A drain across a split showed pictures and sound twice](drain-across-a-split.md)
 - [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
 - [`drain` counted on a recorder that could write nothing](drain-counts-a-failing-recorder.md)
@@ -243,6 +222,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session that is handed over before its first frame waits for a new keyframe](early-hand-over-skips-the-cache.md)
 - [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
+- [Viewers of an ended broadcast still counted](ended-broadcast-keeps-its-viewers.md)
 - [When the chosen commentary ended, another language played](ended-commentary-gives-way-to-another.md)
 - [Streams that ended together stayed listed](ended-streams-stayed-listed.md)
 - [A long recording is slow to replay, and loses to a short one](every-request-parses-the-recording.md)
@@ -275,8 +255,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The fleet page's filter of broadcasts misleads](filter-of-broadcasts.md)
 - [Firefox connects without checking its backups, and so cannot migrate](firefox-connects-before-it-checks-a-backup.md)
 - [The first entry of a take changes after it was listed](first-entry-of-a-take-changes.md)
+- [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
 - [The test of a connection's memory counted some of its own clients](footprint-test-counted-clients.md)
+- [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
 - [Frames left out messages that had been confirmed](frames-left-messages-out.md)
 - [Viewers freeze again after a path has narrowed](freezes-after-a-narrowing.md)
 - [Sessions counted as covered that would not have outlived their edge](full-backup-counts-as-cover.md)
@@ -285,6 +267,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A door says `full` for an estimate's last seat](full-for-an-estimates-last-seat.md)
 - [A burst cost a feed its standby for good](gateway-gave-up-its-standby.md)
 - [The gateway's readiness and refusals hid their causes](gateway-misreported-refusals.md)
+- [The gateway took each RTMP message for a picture](gateway-took-slices-for-pictures.md)
 - [Go live shows the frame from before the rewind](go-live-shows-an-old-frame.md)
 - [Good files of revocations were refused on a guess](good-revocations-refused.md)
 - [Good tokens were called damaged](good-tokens-called-damaged.md)
@@ -330,11 +313,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A ladder's ffmpeg was killed before an intra refresh could finish](ladder-killed-during-a-refresh.md)
 - [A ladder restarted ffmpeg at every keyframe](ladder-restarted-at-every-keyframe.md)
 - [A short lapse of leases put a full path's viewers out of order](lapsed-lease-loses-the-queue.md)
+- [A replay's last take without video shows an earlier picture](last-take-shows-an-earlier-picture.md)
 - [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A late copy of a call voids a backup](late-call-voids-a-backup.md)
 - [A caller that fell behind stayed behind](late-caller.md)
 - [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)
 - [A late layer held its viewers on the lowest](late-layer.md)
+- [A take's last pictures lengthen a silence that the replay has listed](late-pictures-lengthen-a-listed-silence.md)
 - [A door that woke from a pause posted an old message as the latest](late-post-became-the-latest.md)
 - [A backup never heard its viewer, and closed the session after 7 s](late-recall-takes-the-path.md)
 - [A late renewal undid a newer one](late-renewal.md)
@@ -359,12 +344,15 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge that lacked a stream answered for the whole fleet](lists-ignored-doubt.md)
 - [A live stream was unlisted while an edge had no frame of it](lists-lacked-streams-between-frames.md)
 - [A nearly empty edge that stopped hearing its viewers kept them for 7 s](lone-viewer-on-a-deaf-edge.md)
+- [A long break within a group of pictures](long-break-within-a-group.md)
 - [In a long group, a newcomer got `not-live`, or a session without a picture](long-groups.md)
 - [A node that returned read the whole list again](long-list-sent-whole.md)
 - [After an outage of over 32,768 packets the picture never came back](long-outage.md)
+- [A long takeover or a stalled sender lost confirmed messages](long-takeover-loses-messages.md)
 - [Ctrl-C did not stop the manual's ffmpeg loop](loop-survives-ctrl-c.md)
 - [The last round of a loop was taken for a trail](loop-taken-for-a-trail.md)
 - [A burst of joins was placed unevenly](lopsided-placement.md)
+- [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
 - [A dead node left `status` in a rolling restart of the others](lost-node-leaves-the-status.md)
 - [The Go client froze for another group if it lost a backup's first packet](lost-start-after-a-migration.md)
 - [Commands of the manual destroyed a secret and a recording](manual-overwrites.md)
@@ -372,10 +360,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Any sender's media could stand in for its Finished](media-for-finished.md)
 - [Doors shun an edge for seconds after viewers can reach it again](mended-edge-is-still-shunned.md)
 - [Confirmed messages were dropped, and a refused one was delivered](messages-had-no-owner.md)
+- [A migrated viewer misses a keyframe that a reconnecting one gets](migrant-misses-a-keyframe.md)
 - [A migrated session that is asked to move repeats a second of audio](migrated-session-hints-zero.md)
 - [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
 - [A few bad links made an edge throw out everyone else](minority-limits-the-edge.md)
 - [A node became ready in a fleet of a much older release](misfit-without-a-greeting.md)
+- [A recording lacks AAC without a warning](missing-aac-is-not-counted.md)
 - [A recording that lacks files is served or exported as if it were whole](missing-files-taken-for-the-truth.md)
 - [A publish link with a mistyped priority key replaced the sender on air](mistyped-priority-key.md)
 - [Nodes of two releases worked together](mixed-releases.md)
@@ -392,6 +382,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
 - [A frame came just over 1 s late when a relay's uplink narrowed](narrowed-relay-makes-a-frame-late.md)
 - [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
+- [Without Media Source, our player showed pictures again as it changed to HLS](native-hls-repeats-pictures.md)
+- [Chromium's own player has sound and picture apart](native-player-is-out-of-step.md)
 - [A rolling restart ends the sessions of a few very near viewers](near-viewer-loses-its-backups.md)
 - [A sender without markers was asked for a packet after each frame](needless-nacks.md)
 - [Half of ffmpeg 8.0's starts failed with a bad certificate](negative-serial.md)
@@ -406,6 +398,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`SpillwaySeatsRunningOut` cannot fire with a reserve](no-alert-with-a-reserve.md)
 - [A newcomer in a split fleet was told of no door on the other side](no-door-across-a-split.md)
 - [Behind haproxy, nobody reached a door while none was ready](no-door-is-ready.md)
+- [While an origin is dead, ends are late or missing unless an upgraded edge runs](no-end-without-a-new-edge.md)
 - [Packets arrived, no frame came of them, and the sender stayed on air](no-frames.md)
 - [A session that ends while its lease has lapsed has no line](no-line-without-a-lease.md)
 - [Viewers had neither a picture nor a reason](no-picture-no-reason.md)
@@ -426,7 +419,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One message or one track ended a whole feed](one-message-ended-a-feed.md)
 - [One seed of the simulation gave two different runs](one-seed-two-runs.md)
 - [A sender that marks each slice went from one slice to several](one-slice-proves-nothing.md)
+- [One track's timestamps, or one legal message, restarted or ended a feed](one-track-restarted-a-feed.md)
 - [One origin's bad uplink made the whole fleet unfed](one-uplink-starves-all.md)
+- [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
+- [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
 - [A restart of the only origin loses the peak](only-origin-loses-the-peak.md)
 - [A sender's opening keyframe was thrown away](opening-keyframe-dropped.md)
 - [A full origin closed a whole crowd of senders, though some fitted](origin-closes-too-many.md)
@@ -444,8 +440,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Packagers on two sides of a split give two senders the same numbers](packagers-disagree-across-a-split.md)
 - [A page that had waited for minutes gave up for good](page-runs-out-of-peers.md)
 - [Two alerts paged for viewers who had no trouble](pages-for-a-senders-trouble.md)
+- [The pages gave false reasons](pages-give-false-reasons.md)
 - [The lab refused a run by hand that had a fault](parts-by-hand-refused.md)
 - [A pause of 1.1 s at the origin stopped the picture for 3.4 s](pause-costs-a-window.md)
+- [A pause inside a stored segment loses the pictures after it](pause-inside-a-stored-segment.md)
 - [When every sender paused, healthy edges handed a few viewers over](pause-moves-healthy-viewers.md)
 - [A paused origin delivered frames a second time](paused-origin-repeats.md)
 - [An encoder that gave each PPS a new id went dark](picture-set-ids.md)
@@ -456,6 +454,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The player kept every peer connection that brought no picture](player-leaks-peers.md)
 - [The player misread sound alone, an ended picture and a paused one](player-misreports.md)
 - [A playlist is cut to a remembered size](playlist-cut-to-a-remembered-size.md)
+- [A post was confirmed before any disk had it](post-confirmed-before-a-slow-disk.md)
 - [The origin kept the PPS of a frame that it dropped](pps-of-a-dropped-frame.md)
 - [A mistyped key for the priority counted as none](priority-key.md)
 - [Clients dropped a mistyped priority, and replaced the sender on air](priority-lost-in-the-client.md)
@@ -466,6 +465,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A waiting Go publisher ignored the retry policy](publisher-retry-policy.md)
 - [A player that was put back into the document at once stayed frozen](put-back-too-soon.md)
 - [Drops in an interface's queue were not counted](queue-drops-not-counted.md)
+- [Some migration schedules fail a rare seed](rare-seeds-of-migration.md)
 - [A packager that started on a read-only disk records under the bare mount point](read-only-start-records-under-the-mount.md)
 - [Reading one sender's slices froze every stream of its origin](reading-starves-an-origin.md)
 - [A node that had started or woken was ready, and called a live stream not live](ready-too-soon.md)
@@ -475,6 +475,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The encoder recipes hung, or took a stream back](recipes.md)
 - [A replaced sender's reconnect took the stream back](reconnect-displaces.md)
 - [A stock sender that kept reconnecting kept the others at an origin that nobody heard](reconnecting-sender-keeps-others-unseen.md)
+- [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
 - [A live copy, a read-only start and a hanging disk](recorder-and-untried-disks.md)
 - [A refusal ended more than its own offer](refusal-ends-session.md)
 - [Newcomers are refused while the only other edge takes sessions over](refusals-during-a-takeover.md)
@@ -491,17 +492,18 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A frame that had been given up was repaired 2 s late](repair-two-seconds-late.md)
 - [A repeated ICE restart got no credentials](repeated-ice-restart.md)
 - [A repeated post reached viewers twice](repeated-post-came-twice.md)
+- [A post that was repeated with its key during a cut came twice](repeated-post-numbered-twice.md)
 - [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
 - [A replaced session that migrates is never ended](replaced-session-outlives-a-migration.md)
 - [A growing replay changes its gaps when the sound returns before the video](replay-lists-gaps-for-an-open-segment.md)
 - [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)
 - [A replay steps back at another packager](replay-steps-back-at-another-packager.md)
+- [Replays go wrong where the video pauses and the sound goes on](replays-of-a-still-picture.md)
 - [A moved viewer's timestamps went back by hours](reports-without-a-clock.md)
 - [A request about a moving session gets a wrong answer](request-misses-a-moving-session.md)
 - [Two keyframe requests reached the sender together](requests-after-a-stall.md)
 - [Two origins asked one encoder within 2 s at a takeover](requests-at-a-takeover.md)
 - [Both sides of a split fleet ask one encoder](requests-in-a-split.md)
-- [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
 - [A packager that restarts between two senders causes 404](restart-between-senders-ends-a-lineage.md)
 - [A second encoder beyond a split passed for a restart](restart-beyond-a-split.md)
 - [A quick restart of a packager loses frames that it has](restart-drops-the-overlapping-segment.md)
@@ -511,6 +513,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A restarted packager ends the replay of an event that goes on](restarted-packager-ends-a-replay.md)
 - [A backup that is copied in between two senders drops the latest take](restore-between-senders-drops-a-take.md)
 - [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
+- [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
 - [An only voter trusted its restored disk](restored-voter-admits.md)
 - [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
 - [Retention removes a broadcast's symbolic link](retention-removes-a-symbolic-link.md)
@@ -523,6 +526,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
 - [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
 - [A rotation of the secret stops stock HLS players](rotation-changes-hls-addresses.md)
+- [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
 - [A page's request fails a browser test that is over](route-fails-a-finished-browser-test.md)
 - [RTMP's first parameter sets overwrote newer ones](rtmp-header-overwrites-sets.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
@@ -540,12 +544,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A node that is origin and edge said `full` at a quarter of a core](senders-charged-to-viewers.md)
 - [An origin closed healthy senders when its children changed](sent-away-on-a-guess.md)
 - [Clients were sent back to nodes that they could not reach](sent-back-to-unreachable-node.md)
+- [A session's line hid 15 s on a narrowed link](session-line-hides-trouble.md)
 - [Two sessions can carry the same pictures in a drain across a split](sessions-overlap-across-a-split.md)
 - [A backup refused a session whose partner held its last seat](shared-seat-refused-at-a-full-backup.md)
 - [An address from 100.64.0.0/10 counts as public](shared-space-counts-as-public.md)
 - [The publish page sent a small window at half its size](shared-window-at-half-size.md)
 - [A slowed edge sheds twice for one overload](shed-twice.md)
 - [A break of 6 to 10 s changes a growing replay's last entry](short-break-changes-a-growing-replay.md)
+- [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A machine that was shut down in good order left the fleet "cut in two"](shutdown-taken-for-a-split.md)
 - [A stream that had signed off paged if its origin stopped before the next scrape](sign-off-dies-with-its-origin.md)
 - [A site's claims were misread](site-claims-misread.md)
@@ -565,6 +571,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A Go viewer dropped sound alone after a restart with a slow clock](sound-after-slow-restart.md)
 - [Two drains in a row cost a stream with sound a whole group](sound-passes-the-picture.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
+- [Sound that stops in its first segment renumbers a growing replay](sound-stops-in-its-first-segment.md)
 - [A mover got a keyframe twice if the sound trailed a sparse picture](sound-trails-a-sparse-picture.md)
 - [The schedules of a drain in a split could put both senders on one side](split-drain-starts-too-soon.md)
 - [A split that came in two steps was not suspected](split-in-two-steps.md)
@@ -588,6 +595,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One changed bit revoked somebody else at every node](state-files-without-checksums.md)
 - [A truly stated path froze its viewers after a failover](stated-path-overfills.md)
 - [A node without a disk took it that nobody was revoked](stateless-node-knows-no-list.md)
+- [`status` showed free seats while the edge refused as full](status-shows-seats-of-a-full-edge.md)
+- [A still picture at a sender's start renumbers a growing replay](still-first-picture-renumbers-a-replay.md)
 - [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
@@ -617,6 +626,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two origins with one name both took senders, and edges got only one's streams](two-origins-with-one-name.md)
 - [Positions were trusted across timelines](two-timelines.md)
 - [A sender without a priority showed pictures twice as it took over](two-ways-on-air.md)
+- [After an edge's death, the new edge sent repairs that nobody had asked for](unasked-repair-repeats-a-frame.md)
 - [`no-repair` blamed a sender that was never asked](unasked-sender-blamed.md)
 - [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
 - [A fresh ticket needed no connection](unconnected-ticket.md)
@@ -628,10 +638,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`up` kills its nodes](up-kills-its-nodes.md)
 - [`up` left files behind and ignored the log flags](up-leftovers.md)
 - [`up` waited for a node that had ended](up-waits-for-an-ended-node.md)
+- [The changelog's upgrade step closed the doors of the release before](upgrade-step-closes-old-doors.md)
 - [The steps of an upgrade left viewers dark](upgrade-steps.md)
 - [`drain` counted on a standby that could give no picture](useless-standby.md)
 - [Valid streams lost frames at the origin](valid-streams-dropped.md)
 - [The session log calls a vanished viewer `closed`](vanished-viewer-logged-as-closed.md)
+- [`revoke` names a node that was drained while a voter was down](voter-misses-a-drain.md)
 - [Revocations are lost with the voters' disks, though other nodes hold them](voters-lose-their-disks.md)
 - [Voters that were restarted in a row granted no permit](voters-restarted-in-a-row.md)
 - [A VP8 frame that was never sent went unnoticed](vp8-picture-ids.md)
@@ -642,8 +654,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Watch time turns negative](watch-time-turns-negative.md)
 - [An end had a false reason or time, or came while the audio played](webhook-end-was-false.md)
 - [A webhook was sent before it was stored](webhook-sent-before-it-was-stored.md)
+- [Origins forgot an ended stream after an hour, and sent wrong webhooks](webhooks-forget-after-an-hour.md)
+- [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [`WriteVideo` blocked on a narrow interface](write-blocks.md)
 - [A node was taken for the one that had its address before](wrong-node-at-an-address.md)
 - [A publish page put the wrong sender on air](wrong-sender-on-air.md)
+- [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Zero bytes in a secret file were taken for a secret](zeros-for-a-secret.md)
 - [Zeros in a playlist pass as a comment](zeros-in-a-playlist-pass-as-a-comment.md)
