@@ -76,6 +76,7 @@ type plan struct {
 	certificate *frontdoor.Certificate // nil without HTTPS
 	revocations *token.Revocations     // nil without a file
 	iceServers  []frontdoor.ICEServer
+	stateHome   string // what holds the state directory, if that is a default one
 }
 
 func (c Config) plan() (*plan, error) {

@@ -118,7 +118,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{
-		n.lockState, n.listen, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.acceptSignOffs, n.startRoles, n.openWebhooks,
+		n.listen, n.lockState, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.acceptSignOffs, n.startRoles, n.openWebhooks,
 		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.startMessages,
 		n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
 	} {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"path/filepath"
 	"strconv"
 
 	"spillway.example/spillway/internal/control/revocation"
@@ -10,10 +11,17 @@ import (
 	"spillway.example/spillway/internal/ops/status"
 )
 
+const storedRevocations = "revocations.json"
+
 func (n *Node) openRevocations() error {
-	store, err := revocation.Open(n.plan.statePath("revocations.json"))
+	store, err := revocation.Open(n.plan.statePath(storedRevocations))
 	if err != nil {
 		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the voters' revocations", err)
+	}
+	for _, directory := range n.siblingStates() {
+		if err := store.Adopt(filepath.Join(directory, storedRevocations)); err != nil {
+			n.log.Warn("the revocations in another of the fleet's state directories are left out", "error", err)
+		}
 	}
 	roll, err := revocation.OpenRoll(n.plan.statePath("members.log"), n.plan.statePath("members.json"))
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,6 +23,7 @@ func (p *plan) statePath(name string) string {
 }
 
 // lockState makes the state directory this node's own, until all that may write to it has ended.
+// It follows listen, so that a node which is started twice fails before it takes a second directory.
 func (n *Node) lockState() (err error) {
 	var directory *statefile.Directory
 	switch home := n.machine.StateHome; {
@@ -33,7 +35,7 @@ func (n *Node) lockState() (err error) {
 		if directory, err = statefile.Claim(home, n.plan.Name, n.ring.Marks()); err != nil {
 			return fmt.Errorf("the node cannot keep its state under %s: %w; give --state-dir a directory that it can write to, and that outlasts a restart", home, err)
 		}
-		n.plan.StateDir = directory.Path
+		n.plan.StateDir, n.plan.stateHome = directory.Path, home
 	default:
 		return nil
 	}
@@ -44,6 +46,19 @@ func (n *Node) lockState() (err error) {
 		directory.Close()
 	})
 	return nil
+}
+
+// siblingStates returns the other default directories that the node's fleet has on this machine.
+// One may be the node's own, from a start under another host name or beside a namesake.
+func (n *Node) siblingStates() []string {
+	if n.plan.stateHome == "" {
+		return nil
+	}
+	paths, err := statefile.Marked(n.plan.stateHome, n.ring.Marks())
+	if err != nil {
+		n.log.Warn("the fleet's other state directories are not read", "error", err)
+	}
+	return slices.DeleteFunc(paths, func(path string) bool { return path == n.plan.StateDir })
 }
 
 func waitFor(group *sync.WaitGroup, limit time.Duration) (ended bool) {

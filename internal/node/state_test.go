@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -12,6 +13,8 @@ import (
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/internal/sim/virtual"
 )
 
 // Permissions do not stop root, so no test can make a directory read-only.
@@ -72,4 +75,60 @@ func TestCloseAwaitsAWriteUnlessItHangs(t *testing.T) {
 			n.writers.Wait()
 		}
 	})
+}
+
+// A container or a laptop gets a new host name, and with it a new default directory.
+func TestALoneNodeKeepsItsRevocationsUnderANewName(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, other := newCluster(t), newCluster(t)
+		c.stateHome = t.TempDir()
+		other.stateHome = c.stateHome
+		run := func(c *cluster, name string, change status.RevocationRequest, want string) {
+			t.Helper()
+			n := c.start(localConfig(name, "origin,edge"))
+			defer n.Close()
+			c.eventually("it has caught up", func() bool { return n.verifier().Doubt() == nil })
+			var revoked []string
+			for _, entry := range n.revocations.Revoked() {
+				revoked = append(revoked, entry.Holder)
+			}
+			if slices.Sort(revoked); strings.Join(revoked, " ") != want {
+				t.Errorf("%s starts with %q, and not %q", name, revoked, want)
+			}
+			testkit.Must(status.Client{URL: n.adminURL()}.Revoke(c.Context(), change))
+		}
+		run(c, "first", status.RevocationRequest{Holders: []string{"ann", "bob"}}, "")
+		run(other, "stranger", status.RevocationRequest{Holders: []string{"eve"}}, "")
+		run(c, "second", status.RevocationRequest{Holders: []string{"bob"}, Undo: true}, "ann bob")
+		run(c, "first", status.RevocationRequest{Holders: []string{"ann"}}, "ann")
+	})
+}
+
+func TestANodeThatIsStartedTwiceTakesNoSecondDirectory(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		c.stateHome = t.TempDir()
+		first, config := c.add("all", "origin"), localConfig("all", "origin")
+		config.HTTP = first.plan.http.String()
+		_, err := Machine{Host: c.host, StateHome: c.stateHome}.Start(config, first.ring, slog.New(slog.DiscardHandler))
+		if directories := testkit.Must(os.ReadDir(c.stateHome)); err == nil || len(directories) != 1 {
+			t.Errorf("it got %v, and left %v", err, directories)
+		}
+	})
+}
+
+func TestANodeStartsOnAFullDiskAfterARotation(t *testing.T) {
+	home, old := t.TempDir(), secret.Generate()
+	start := func(secrets string) error {
+		n := &Node{machine: Machine{StateHome: home}, plan: &plan{Config: Config{Name: "n"}}, ring: testkit.Must(secret.Parse(secrets))}
+		defer n.Close()
+		return n.lockState()
+	}
+	testkit.Must(0, start(old))
+	testkit.Must(0, os.MkdirAll(filepath.Join(home, "n", "owner.json.new", "in the way"), 0o700))
+	if err := start(secret.Generate() + "\n" + old); err != nil {
+		t.Error(err)
+	}
 }

@@ -51,13 +51,17 @@ func Claim(parent, name string, marks []string) (*Directory, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		found, err := d.marks().Load()
-		if err == nil && found != nil && !slices.ContainsFunc(found, func(mark string) bool { return slices.Contains(marks, mark) }) {
+		found, err := marksIn(path).Load()
+		switch {
+		case err != nil:
+			err = fmt.Errorf("%w; if that directory is this node's, delete the file", err)
+		case found == nil:
+			err = marksIn(path).Save(marks)
+		case !overlap(found, marks):
 			d.Close()
 			continue
-		}
-		if err == nil && !slices.Equal(found, marks) {
-			err = d.marks().Save(marks)
+		case !slices.Equal(found, marks):
+			_ = marksIn(path).Save(marks) // on a full disk the old marks still find it, and the next start tries again
 		}
 		if err != nil {
 			d.Close()
@@ -67,6 +71,22 @@ func Claim(parent, name string, marks []string) (*Directory, error) {
 	}
 }
 
-func (d *Directory) marks() File[[]string] {
-	return File[[]string]{Path: filepath.Join(d.Path, "owner.json"), Version: 1}
+// Marked returns every directory that was claimed with one of the marks, under any name and whether or not it is in use.
+func Marked(parent string, marks []string) (paths []string, _ error) {
+	entries, err := os.ReadDir(parent)
+	for _, entry := range entries {
+		path := filepath.Join(parent, entry.Name())
+		if found, err := marksIn(path).Load(); err == nil && overlap(found, marks) {
+			paths = append(paths, path)
+		}
+	}
+	return paths, err
+}
+
+func overlap(a, b []string) bool {
+	return slices.ContainsFunc(a, func(mark string) bool { return slices.Contains(b, mark) })
+}
+
+func marksIn(directory string) File[[]string] {
+	return File[[]string]{Path: filepath.Join(directory, "owner.json"), Version: 1}
 }

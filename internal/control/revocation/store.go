@@ -66,6 +66,15 @@ func Open(path string) (*Store, error) {
 	return s, err
 }
 
+// Adopt adds the entries in a file that another node of the fleet has written, as a reading of that node would.
+func (s *Store) Adopt(path string) error {
+	kept, err := statefile.File[stored]{Path: path, Version: s.file.Version}.Load()
+	if err == nil {
+		s.entries.Merge(kept.Entries...)
+	}
+	return err
+}
+
 func (s *Store) durable() bool { return s.file.Path != "" }
 
 // save returns once all that the Store had at the call is on disk.
