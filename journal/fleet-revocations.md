@@ -82,3 +82,16 @@ With 12 processes, one voter of three missing and 71 viewers, video was back a m
 - An undone revocation keeps its entry, since a node that was down would otherwise bring it back.
 - Each change rewrites the file. That is simple and atomic, and changes are rare.
 - Release 0.7.1 confirms a change at the voters alone, so a fleet has no set while it has such a node.
+
+## Review
+
+**Review.** A model reviewer who did not write the change compared its tests with those of 1483a7da.
+
+| Test | Verdict |
+|---|---|
+| Five that now set `CaughtUp` | Their assertions are the same, and a start without voters has tests of its own. The case of `TestANodeWhoseSeedsAreDownServesAlone` that has no seed needs no shortcut, and has lost it |
+| The roll's | As strict. They add a kill, a delayed call and a slow clock |
+| The expected failure about a week's cut | Its successor checked the roll for only two days, and now does for six. After a week, a node that is still cut off is not named, and still serves those who return to it |
+| That of the retired key | Stricter, since the removed secret now makes no ticket. It had lost another fleet's ticket, which is back, beside one for another broadcast |
+
+The schedules `revocations-lease`, `-missed-drain`, `-lone-start`, `-cold-start-of-twelve` and `-keepers-replaced` each passed 200 seeds.

@@ -42,7 +42,7 @@ func TestANodeWhoseSeedsAreDownServesAlone(t *testing.T) {
 				} else if name == "none" {
 					config.Join = nil
 				}
-				c.revocations.CaughtUp = true // or it would take no token
+				c.revocations.CaughtUp = config.Join != nil // or it would take no token without its seed
 				lone := c.start(config)
 				if name == "silent" {
 					c.stays("it waits for its seeds", time.Second, func() bool { return lone.state() == status.Unfed })

@@ -39,7 +39,7 @@ func TestANodeThatIsCutOffRefusesNewHoldersLongBeforeTheRollForgetsIt(t *testing
 		s.renew(time.Now())
 		for hour := 1; hour <= 8*24; hour++ {
 			time.Sleep(time.Hour + time.Second)
-			if admits := s.Doubt(false) == nil; admits != (hour < 24) || hour < 48 && len(r.running()) == 0 || s.Doubt(true) != nil || s.LeaseWarning() == "" {
+			if admits := s.Doubt(false) == nil; admits != (hour < 24) || hour < 6*24 && len(r.running()) == 0 || s.Doubt(true) != nil || s.LeaseWarning() == "" {
 				t.Fatalf("after %d hours it says %v, warns %q, and the roll has %v", hour, s.Doubt(false), s.LeaseWarning(), r.running())
 			}
 		}

@@ -37,11 +37,16 @@ func TestATicketOutlastsItsSecretWhichThenOpensNothing(t *testing.T) {
 	}
 	header, _, _ := strings.Cut(issued, ".")
 	_, rest, _ := strings.Cut(sign(thief, "b"), ".")
+	stranger := Verifier{Ring: testkit.Must(secret.Parse(secret.Generate())), Seals: oneSeal("another fleet's")}
+	if got := door.ReadTicket(issued, "final", now); got != (Ticket{}) {
+		t.Errorf("for another broadcast it reads as %+v", got)
+	}
 	for name, forged := range map[string]string{
 		"no seal": sign(thief, "a"), "another key": sign(Verifier{Ring: thief.Ring, Seals: oneSeal("")}, "a"), "another ticket's seal": header + "." + rest,
+		"another fleet's secret and seal": sign(stranger, "a"),
 	} {
 		if got := door.ReadTicket(forged, "cup", now); got != (Ticket{}) {
-			t.Errorf("with %s, the removed secret gives %+v", name, got)
+			t.Errorf("with %s, a ticket reads as %+v", name, got)
 		}
 	}
 }
