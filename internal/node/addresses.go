@@ -25,6 +25,7 @@ type addresses struct {
 	http, admin, media, gossip, link netip.AddrPort
 
 	seeds, voters    []string
+	votersFlag       string       // the one that has given the voters
 	announce         []netip.Addr // to clients
 	advertise        netip.Addr   // to other nodes
 	advertiseGuessed bool
@@ -57,8 +58,8 @@ func (p *plan) readAddresses() (err error) {
 	if p.voters, err = parseSeeds(p.Voters); err != nil {
 		return fmt.Errorf("--voters: %w", err)
 	}
-	if len(p.voters) == 0 {
-		p.voters = p.seeds
+	if p.votersFlag = "--voters"; len(p.voters) == 0 {
+		p.voters, p.votersFlag = p.seeds, "--join"
 	}
 	if len(p.seeds) == 0 {
 		p.seeds = p.voters

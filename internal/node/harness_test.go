@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -51,7 +52,8 @@ type cluster struct {
 	nodes       []*Node
 	host        host.Host
 	revocations revocation.Shortcuts
-	patient     bool // its senders and viewers ask again after a passing refusal
+	log         slog.Handler // of the nodes that start next; nil discards
+	patient     bool         // its senders and viewers ask again after a passing refusal
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -88,7 +90,7 @@ func (c *cluster) start(config Config) *Node {
 		config.Gossip = fixPort(config.Gossip)
 		machine.Gossip = testkit.Must(simulated.Gossip(netip.MustParseAddrPort(config.Gossip).Port()))
 	}
-	n, err := machine.Start(config, testkit.Must(secret.Load(c.secretFile)), slog.New(slog.DiscardHandler))
+	n, err := machine.Start(config, testkit.Must(secret.Load(c.secretFile)), slog.New(cmp.Or(c.log, slog.DiscardHandler)))
 	if err != nil {
 		c.Fatal(err)
 	}

@@ -10,7 +10,7 @@ import (
 // A node without a door is in service while it is ready.
 func (n *Node) inService() bool {
 	switch state := n.state(); {
-	case !n.plan.NoDoor && n.verifier().Doubt() != nil:
+	case !n.plan.NoDoor && n.refusesViewers():
 		return false
 	case n.plan.NoDoor || state != status.Unfed:
 		return state == status.Ready

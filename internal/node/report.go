@@ -22,7 +22,7 @@ func (n *Node) state() status.State {
 		return status.Draining
 	case !n.fed(), n.origin != nil && !n.collector.CaughtUp():
 		return status.Unfed
-	case n.servesOnlyByItsDoor() && n.verifier().Doubt() != nil:
+	case n.servesOnlyByItsDoor() && n.refusesViewers():
 		return status.Unfed
 	default:
 		return status.Ready
@@ -49,6 +49,7 @@ func (n *Node) report() status.Node {
 	report.Warnings = append(report.Warnings, slices.Concat(n.sessionLog.warnings(), n.revocationWarnings(), n.webhookWarnings(), n.messageWarnings())...)
 	report.Warnings = slices.Concat(report.Warnings, n.certificateWarnings(), n.hlsAddressWarnings())
 	report.Revocations = n.describeRevocations()
+	report.StrandedByRestart = (!n.plan.NoDoor || n.fleet.Voters().Self() >= 0) && n.revocations.StrandedByRestart()
 	for _, file := range n.files {
 		if warning := file.warning(); warning != "" {
 			report.Warnings = append(report.Warnings, warning)

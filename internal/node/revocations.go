@@ -30,6 +30,7 @@ func (n *Node) openRevocations() error {
 	n.revocations = revocation.New(revocation.Config{
 		Peers: n.peers(), Store: store, Roll: roll, Voters: n.fleet.VotersOrStandIns, NamedVoters: n.fleet.Voters, VotersID: n.fleet.VotersID, Joined: n.fleet.Joined, Called: n.fleet.Called,
 		Changed: n.endRevokedSessions, File: n.plan.revocations, Rumour: n.fleet.Revocations(), NewFleet: n.machine.NewFleet, Shortcuts: n.machine.Revocations,
+		VotersFlag: n.plan.votersFlag, Log: n.log,
 	})
 	n.closeState(n.revocations.Close)
 	n.seals = seals.New(n.peers(), n.fleet.Voters)
@@ -53,6 +54,9 @@ func (n *Node) endRevokedSessions() {
 func (n *Node) verifier() token.Verifier {
 	return token.Verifier{Ring: n.ring, Revocations: n.plan.revocations, Shared: n.revocations, Seals: n.seals}
 }
+
+// refusesViewers reports whether the node's door turns newcomers away because it does not know who is revoked.
+func (n *Node) refusesViewers() bool { return !n.plan.Public && n.verifier().Doubt() != nil }
 
 // describeRevocations sums up those of the node's file and those of the admin API together.
 func (n *Node) describeRevocations() status.Revocations {

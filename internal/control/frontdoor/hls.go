@@ -70,7 +70,7 @@ func (d *Door) readyForHLS(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	if d.config.Draining() {
 		signal.Refuse(signal.Draining, "the node is being emptied").Write(w)
-	} else if err := d.config.Tokens.Doubt(); err != nil {
+	} else if err := d.config.Tokens.Doubt(); err != nil && !d.config.Public {
 		signal.AsRefusal(err).Write(w)
 	}
 }

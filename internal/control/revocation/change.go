@@ -36,7 +36,7 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, note strin
 	}
 	if !current || !s.confirmedBy(durable) {
 		answers := voters.count(func(node string) bool { return pages[node].Obeys })
-		return Confirmed{}, signal.Refuse(signal.Unavailable, "nothing was changed, because too few voters keep revocations and have caught up (%d of %d answer at all)%s", answers, len(voters), s.describeSilentExtras(pages))
+		return Confirmed{}, signal.Refuse(signal.Unavailable, "nothing was changed, because too few voters keep revocations and have caught up (%d of %d answer at all)%s%s", answers, len(voters), s.describeSilentExtras(pages), s.remedy(pages))
 	}
 	entries, err := s.prepare(who, note, restore)
 	if err != nil {
@@ -87,8 +87,8 @@ func (s *Service) prepare(who []token.Revocation, note string, restore bool) (en
 
 // Current returns the entries in force, which include every confirmed change.
 func (s *Service) Current(ctx context.Context) ([]Entry, error) {
-	if _, current := s.read(ctx); !current && (s.InUse() || !s.caughtUp()) {
-		return nil, signal.Refuse(signal.Unavailable, "too few voters answer to know who is revoked")
+	if pages, current := s.read(ctx); !current && (s.InUse() || !s.caughtUp()) {
+		return nil, signal.Refuse(signal.Unavailable, "too few voters answer to know who is revoked%s", s.remedy(pages))
 	}
 	return s.Revoked(), nil
 }

@@ -116,6 +116,7 @@ func (s *Service) read(ctx context.Context) (pages map[string]page, current bool
 		})
 	}
 	fetches.Wait()
+	s.latest.Store(new(pages))
 	if s.config.Called() {
 		s.noteAttempt(voters, voterQuorum(voters).all(pages, func(page) bool { return true }))
 	}

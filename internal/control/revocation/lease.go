@@ -2,9 +2,7 @@ package revocation
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
@@ -12,9 +10,12 @@ import (
 	"spillway.example/spillway/internal/control/token"
 )
 
+// seeLog gives no address, since anybody may read a refusal.
+const seeLog = "; if this lasts, its operator must start the voters that its log names"
+
 var (
-	errNotCaughtUp = signal.Refuse(signal.Unavailable, "this node has started, and too few voters have caught up or answer, so it does not know who is revoked")
-	errLapsed      = signal.Refuse(signal.Unavailable, "this node has reached too few voters for over a day, so it does not know who is revoked")
+	errNotCaughtUp = signal.Refuse(signal.Unavailable, "this node has started, and too few voters have caught up or answer, so it does not know who is revoked"+seeLog)
+	errLapsed      = signal.Refuse(signal.Unavailable, "this node has reached too few voters for over a day, so it does not know who is revoked"+seeLog)
 )
 
 // IsDoubt reports whether nothing is wrong with a token but that the node does not know who is revoked.
@@ -35,13 +36,17 @@ func (s *Service) leaseAge() time.Duration {
 	return max(time.Since(at), time.Since(at.Round(0)))
 }
 
-// renewIfUnused renews the lease if too few voters have a state directory to confirm a change, and no node has one from earlier.
-// A node that has seen that goes on serving when they get directories.
-func (s *Service) renewIfUnused() {
-	if s.config.Joined() && !s.config.Rumour.Heard() && !s.config.Voters().Majority(func(voter fleet.Voter) bool {
+// unused reports whether too few voters have a state directory to confirm a change, and no node has one from earlier.
+func (s *Service) unused() bool {
+	return s.config.Joined() && !s.config.Rumour.Heard() && !s.config.Voters().Majority(func(voter fleet.Voter) bool {
 		member, listed := s.config.Members().Find(voter.Name)
 		return !listed || member.KeepsState
-	}) {
+	})
+}
+
+// renewIfUnused lets a node that has seen the list unused go on serving when the voters get directories.
+func (s *Service) renewIfUnused() {
+	if s.unused() {
 		s.renew(time.Now())
 	}
 }
@@ -104,25 +109,4 @@ func (s *Service) AwaitStart() (held bool) {
 		time.Sleep(catchUpInterval / 10)
 	}
 	return held
-}
-
-// LeaseWarning tells an operator of a node that refuses tokens, or will. It is empty if all is well.
-func (s *Service) LeaseWarning() string {
-	var missing []string
-	for _, voter := range s.config.Voters() {
-		if !voter.Alive {
-			missing = append(missing, " at "+voter.Address)
-		}
-	}
-	remedy := ": start the voters that are missing" + strings.Join(missing, ",") + ", with an empty state directory if theirs is lost, or take them out of --voters"
-	if !s.caughtUp() {
-		return "it accepts no token, because it has not learnt who is revoked" + remedy
-	}
-	switch age := s.leaseAge(); {
-	case age > s.lease:
-		return "it admits no new holder of a token, because it has not learnt for over a day who is revoked" + remedy
-	case age > s.lease/warningsPerLease:
-		return fmt.Sprintf("in %v it will admit no new holder of a token, because it cannot learn who is revoked", (s.lease-age).Truncate(time.Minute)) + remedy
-	}
-	return ""
 }

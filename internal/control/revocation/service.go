@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -23,6 +24,7 @@ type Config struct {
 	Voters      func() fleet.Voters // as fleet.Fleet.VotersOrStandIns
 	NamedVoters func() fleet.Voters // as fleet.Fleet.Voters
 	VotersID    func() string       // as fleet.Fleet.VotersID
+	VotersFlag  string              // the one that lists them
 	Joined      func() bool         // as fleet.Fleet.Joined
 	Called      func() bool         // as fleet.Fleet.Called
 	Changed     func()              // ends the sessions of those who are now revoked
@@ -30,6 +32,7 @@ type Config struct {
 	Rumour      *fleet.Rumour       // that the fleet has a list
 	NewFleet    bool                // no node can have entries from before this one's start
 	Shortcuts   Shortcuts
+	Log         *slog.Logger
 }
 
 // Shortcuts are left zero, except by simulations.
@@ -51,6 +54,7 @@ type Service struct {
 	left     atomic.Bool               // as in its presence
 	renewed  atomic.Pointer[time.Time] // the start of its lease; nil until it has caught up
 	tried    atomic.Pointer[attempt]
+	latest   atomic.Pointer[map[string]page] // of its last reading of the keepers
 	inUse    atomic.Bool
 	unusedIn atomic.Pointer[fleet.View] // the latest in which no member has a state directory
 	ahead    callers                    // those that hold records which this node lacks, until they have been read
@@ -95,12 +99,14 @@ func (s *Service) InUse() bool {
 
 // Follow catches up, and then follows the voters until the context ends.
 func (s *Service) Follow(ctx context.Context) {
+	log := leaseLog{Service: s}
 	for pause := time.Duration(0); sleep(ctx, pause); pause += time.Duration(len(s.config.Members().Alive)) * followPerNode {
 		if s.renewIfUnused(); s.InUse() {
 			s.follow(ctx)
 		} else if s.config.Called() {
 			s.noteAttempt(s.config.Voters(), false)
 		}
+		log.update()
 		if pause = followInterval; !s.caughtUp() {
 			pause = catchUpInterval
 		}

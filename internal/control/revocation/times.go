@@ -28,6 +28,8 @@ const (
 	holdWithin = collectTime + followInterval/2
 	// enrolWithin bounds a newcomer's wait for its name to reach a disk that may hang.
 	enrolWithin = followInterval / 2
+	// complainEvery is how often the log repeats that a node refuses tokens, or will.
+	complainEvery = 60 * followInterval
 	// gossipLag is how long gossip may go on saying that a node is drained, although it has started again.
 	gossipLag = 10 * followInterval
 	// replaceAfter is how long a member of a diskSet must be away before another takes its place. It outlasts a restart, and a fleet's stop.

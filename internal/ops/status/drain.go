@@ -23,6 +23,9 @@ func (f Fleet) DrainRisks(name string) (risks []string) {
 	if drained.State == Unreachable {
 		risks = append(risks, "it does not answer, so what it carries is not known")
 	}
+	if drained.StrandedByRestart {
+		risks = append(risks, "a voter is missing, so after a restart it accepts no token until that voter runs again")
+	}
 	// A sender in any state may be its stream's last.
 	for _, sender := range drained.Senders {
 		switch standbys := sender.standbysAt(others); {

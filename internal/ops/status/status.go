@@ -82,6 +82,8 @@ type Node struct {
 	Warnings         []string     `json:"warnings"` // about its host and its files
 	Absent           int          `json:"absent"`   // members that it knows of and gossip has given up
 	Revocations      Revocations  `json:"revocations"`
+	// StrandedByRestart says that too few voters run for it to learn again who is revoked.
+	StrandedByRestart bool `json:"stranded_by_restart,omitempty"`
 }
 
 // Capacity is what the operator has stated of an edge's path. A rate of zero is unknown.
