@@ -14,6 +14,8 @@ We ran two fresh draws of 1483a7da, and more seeds of whatever failed. "Expected
 | `medley` | 2 of 797 | 0.4 | Not fixed | [Floods at an edge that knows nothing of its path](bugs/rush-during-a-fault.md), and `full` for the seats of vanished viewers that had migrated |
 | `tournament-surge` | 2 of 28 | 0.3 | 0 of 40 | Doors heard of a surge a second late. Edges now count their audiences five times a second, in place of twice |
 | `narrows-deep` | 6 of 226 | 0.2 | Not fixed | See below |
+| `zones-upgrade` | Seed 4 at e7610a09 | Under 0.2 | 0 of 12 | [A door gave up on a far origin](bugs/far-origin-granted-too-late.md) |
+| `even-out` | 2 of 570 at e7610a09 | 0.25 | Not fixed | One [stalled in a hand-over](bugs/hand-over-stalls.md). In seed 7, the calls to a restarted backup and a keyframe made a full edge late for 1.3 s. Its newest viewer was held back as surplus, on the lowest layer, and gave up a group. The seed passes since the next change, by chance |
 | `collapse-goodbyes` | 1 of 3 | Not known | Not fixed | The crowd's requests overflowed the path before it left |
 | `mobile-links` | 1 of 140 | 0.1 | Not fixed | A late start, which was not traced |
 | `surge-stated-bits` | 1 of 140 | Up to 0.5 | Not fixed | `full` at an edge that used 50% of its path, and was raising layers |

@@ -162,12 +162,17 @@ func (p *Pool) place(ctx context.Context, offer Offer) (node string, reply Reply
 func (p *Pool) newSearch(offer Offer) *search {
 	s := &search{
 		pool: p, offer: offer, hedgeAfter: p.replyTime.hedgeAfter(), creditBy: mono.Now().Add(creditWait),
-		asked: map[string]bool{}, waiting: map[string]mono.Time{},
+		asked: map[string]bool{}, far: map[string]bool{}, waiting: map[string]mono.Time{},
 		outcomes: make(chan outcome), over: make(chan struct{}),
 	}
 	s.candidates = withHomes(p.config.Candidates(), offer.Homes)
 	if i := slices.IndexFunc(s.candidates, func(c Candidate) bool { return c.Own }); i >= 0 {
 		s.own = s.candidates[i].Name
+	}
+	for _, c := range s.candidates {
+		if !c.Near {
+			s.far[c.Name] = true
+		}
 	}
 	s.left = find(s.candidates, offer.Avoid)
 	s.shun()

@@ -299,3 +299,14 @@ func TestEdgesInAFarZoneAreNotTakenForSilent(t *testing.T) {
 		})
 	}
 }
+
+// Origins have no hints, so only the call itself can show that a far one is alive.
+func TestADrainingNodeWaitsForTheFirstCallToAFarOne(t *testing.T) {
+	simulate(t, 2, 4, func(t *testing.T, w *world) {
+		w.edges[0].refusal, w.edges[0].hint = signal.Draining, nil
+		w.edges[1].far, w.edges[1].delay, w.edges[1].hint = true, 1400*time.Millisecond, nil
+		if got, took := w.join(w.door(), Offer{}); got != "1" {
+			t.Errorf("got %s after %v", got, took)
+		}
+	})
+}

@@ -31,11 +31,12 @@ type search struct {
 	pool       *Pool
 	offer      Offer
 	hedgeAfter time.Duration
-	creditBy   mono.Time   // until when it waits for credit
-	candidates []Candidate // not yet asked
-	left       Candidate   // the node to avoid
-	shunned    []string    // the nodes that this client has just failed to reach, if others fail to as well
-	own        string      // the door's own node, if it is a candidate
+	creditBy   mono.Time       // until when it waits for credit
+	candidates []Candidate     // not yet asked
+	left       Candidate       // the node to avoid
+	shunned    []string        // the nodes that this client has just failed to reach, if others fail to as well
+	far        map[string]bool // the candidates in other zones
+	own        string          // the door's own node, if it is a candidate
 
 	asked    map[string]bool
 	waiting  map[string]mono.Time // when each unanswered node was asked
@@ -221,7 +222,11 @@ func (s *search) choose(now mono.Time) (string, prospect) {
 
 func (s *search) expectsAnswer(now mono.Time) bool {
 	for node, askedAt := range s.waiting {
-		if now.Sub(askedAt) < s.hedgeAfter+patience+s.pool.ledger.distance(now, node) {
+		wait := patience + s.pool.ledger.distance(now, node)
+		if s.far[node] && s.heardOnlyOfClosedNodes() { // that refusal helps nobody, and the connection may be cold
+			wait = max(wait, farPatience)
+		}
+		if now.Sub(askedAt) < s.hedgeAfter+wait {
 			return true
 		}
 	}
