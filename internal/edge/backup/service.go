@@ -16,6 +16,7 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup/arbiter"
 	"spillway.example/spillway/internal/edge/lease"
 )
 
@@ -60,7 +61,7 @@ type Service struct {
 	holds    uint64 // the number of the latest. They begin at random, so no other process has the same
 	calls    uint64 // the serial of its latest request
 	contests []*contest
-	arbiters map[[3]lease.Process]*lease.Arbiter
+	arbiter  *arbiter.Arbiter
 }
 
 // New returns a Service that only arbitrates, until Attach.
@@ -68,7 +69,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, self: lease.Process(rand.Uint64() | 1), holds: rand.Uint64() >> 1, wake: make(chan struct{}, 1), clock: runningClock{due: mono.Never},
 		peers: map[string]*peer{}, sessions: map[string]*session{}, owners: map[lease.Process]*owner{}, wards: map[string]*ward{},
-		arriving: map[string]*ward{}, promises: map[HoldID]*promise{}, arbiters: map[[3]lease.Process]*lease.Arbiter{},
+		arriving: map[string]*ward{}, promises: map[HoldID]*promise{}, arbiter: arbiter.New(),
 	}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	return s
@@ -151,13 +152,7 @@ func (s *Service) Exchange(connection context.Context, request Request) Reply {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, pact := range request.Claims {
-		pair := pact.Parties()
-		if s.arbiters[pair] == nil {
-			s.arbiters[pair] = new(lease.Arbiter)
-		}
-		reply.Votes = append(reply.Votes, s.arbiters[pair].Claim(pact, request.From))
-	}
+	reply.Votes = s.arbiter.Vote(request.From, request.Claims)
 	if s.edge != nil && request.To == s.self {
 		s.backUp(connection, &request, &reply)
 	} else if s.edge != nil {
