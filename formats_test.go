@@ -54,7 +54,7 @@ func TestCallsGossipAndTicketsOnlyGainFields(t *testing.T) {
 // mapOfStructs marks a type that the MessagePack decoder gets wrong.
 const mapOfStructs = " is a map of structs, which the decoder reads into one value, so that they share their maps, slices and pointers"
 
-// packed marks the path of what is in a backup.Packed, where fields go by their places.
+// packed marks the path of what is in a message.Packed, where fields go by their places.
 const packed = "(packed)"
 
 // formats has a line for each field, and for each constant of a field's type.

@@ -189,5 +189,6 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Fitting the checks into 15 minutes on two cores](ci-time.md)
 - [A quick run of the tests, and a full one](quick-tests.md)
 - [A session at an edge has three parts](session-parts.md)
+- [The owner, the backup and the arbiter are packages](backup-roles.md)
 - [A review of the whole code](code-review.md)
 - [The field's words, not our own](names.md)

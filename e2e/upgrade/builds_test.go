@@ -52,7 +52,7 @@ var nextRelease = []struct{ file, behind, code string }{
 			}
 		}()
 	`},
-	{"edge/backup/packed.go", "err := e.Encode(p.value)\n", "if e.scratch[0] < 0x9f { e.scratch[0]++ } else { e.scratch[2]++ }; e.scratch = append(e.scratch, 42)\n"},
+	{"edge/backup/message/packed.go", "err := e.Encode(p.value)\n", "if e.scratch[0] < 0x9f { e.scratch[0]++ } else { e.scratch[2]++ }; e.scratch = append(e.scratch, 42)\n"},
 	{"control/token/ticket.go", "type Ticket struct {\n", "Added [2]int\n"},
 	{"control/fleet/member.go", "type Member struct {\n", "Added [2]int\n"},
 	{"control/fleet/standing.go", "self := d.fleet.config.Self\n", `self.Roles = append([]Role{"added"}, self.Roles...)` + "\n"},

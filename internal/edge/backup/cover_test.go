@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,10 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/affinity"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/backup/message"
 	"spillway.example/spillway/internal/rtc/transport"
 	"spillway.example/spillway/internal/rtc/udp"
 )
@@ -33,14 +38,31 @@ func (e fakeEdge) StandBy(_ *Description, watcher transport.StandbyWatcher) (Sta
 	return e, nil
 }
 
+type noHomes struct{}
+
+func (noHomes) Groups(signal.WatchRequest) []affinity.Group { return nil }
+func (noHomes) Neighbours() []string                        { return nil }
+
+func member(name string, machine byte) Member {
+	return Member{Name: name, Machine: netip.AddrFrom4([4]byte{10, 0, 0, machine}), Origin: name == "origin", Edge: name != "origin"}
+}
+
+// received returns a state as it is after a call.
+func received(sent message.Packed[State]) (got message.Packed[State]) {
+	if err := got.UnmarshalBinary(testkit.Must(sent.MarshalBinary())); err != nil {
+		panic(err)
+	}
+	return got
+}
+
 // rig is one session of an edge that has a backup and an arbiter.
 type rig struct {
-	cover  Cover
-	backup *Service
-	sealed uint64
-	choice uint32
-	leases atomic.Int64  // that the backup has had
-	known  atomic.Uint32 // the choice in the latest of those
+	cover         Cover
+	owner, backup *Service
+	sealed        uint64
+	choice        uint32
+	leases        atomic.Int64  // that the backup has had
+	known         atomic.Uint32 // the choice in the latest of those
 }
 
 func (r *rig) Counts() transport.Counts { return transport.Counts{Packets: r.sealed} }
@@ -57,7 +79,7 @@ func (r *rig) step() Right {
 
 func newRig(t *testing.T) *rig {
 	mono.Restart()
-	r, members, services := new(rig), append(edges(2), member("origin", "", 9)), map[string]*Service{}
+	r, members, services := new(rig), []Member{member("edge-0", 0), member("edge-1", 1), member("origin", 9)}, map[string]*Service{}
 	attached := make(chan struct{})
 	dial := func(ctx context.Context, node string) (func(Request) (Reply, error), error) {
 		<-attached
@@ -67,12 +89,16 @@ func newRig(t *testing.T) *rig {
 			if request.Renewal != nil {
 				for _, l := range request.Renewal.Leases {
 					r.leases.Add(1)
-					r.known.Store(l.State.value.Choice)
+					var state State
+					if err := received(l.State).Unpack(&state); err != nil {
+						t.Error(err)
+					}
+					r.known.Store(state.Choice)
 				}
 			}
 			for i := range request.Transfers {
 				state := &request.Transfers[i].Lease.State
-				*state, _ = pack(state.value)
+				*state = received(*state)
 			}
 			return services[node].Exchange(ctx, request), nil
 		}, nil
@@ -80,21 +106,21 @@ func newRig(t *testing.T) *rig {
 	t.Cleanup(func() { time.Sleep(time.Second) }) // for the last calls
 	for i, m := range members {
 		others := slices.Delete(slices.Clone(members), i, i+1)
-		services[m.Name] = New(Config{Self: m, Homes: fixedHomes{}, Members: func() []Member { return others }, Dial: dial, Accepts: func(context.Context, string) bool { return false }, Log: slog.New(slog.DiscardHandler)})
+		services[m.Name] = New(Config{Self: m, Homes: noHomes{}, Members: func() []Member { return others }, Dial: dial, Accepts: func(context.Context, string) bool { return false }, Log: slog.New(slog.DiscardHandler)})
 		t.Cleanup(services[m.Name].Close)
 	}
 	for _, m := range members[:2] {
 		services[m.Name].Attach(fakeEdge{}, 1)
 	}
 	close(attached)
-	r.backup = services[members[1].Name]
+	r.owner, r.backup = services[members[0].Name], services[members[1].Name]
 	time.Sleep(time.Second)
-	r.cover.Init(services[members[0].Name])
+	r.cover.Init(r.owner.Owner())
 	r.cover.Introduce(Description{Session: "one"}, new(Viewing), "")
 	for range time.Second / tick {
 		r.step()
 	}
-	if !r.cover.leases.covered {
+	if r.owner.Stats().Covered+r.owner.Stats().CoveredInInterim != 1 {
 		t.Fatal("the session is not covered")
 	}
 	return r
@@ -136,8 +162,8 @@ func TestLeasesComeInTimeForAnyRateAndSeldomForALowOne(t *testing.T) {
 
 func TestAnOwnerLearnsOfAViewerThatAnswersBeforeTheBackupHasReplied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if place := newRig(t).cover.owned().lineup.Load().Places[1]; place.Paths == nil {
-			t.Errorf("the owner knows %+v", place)
+		if r := newRig(t); r.cover.HeardElsewhereFor(mono.Now()) == 0 {
+			t.Error("the owner knows of no path from the backup")
 		}
 	})
 }
@@ -149,7 +175,7 @@ func TestARequestWaitsWhileItsSessionIsBetweenTwoEdges(t *testing.T) {
 			r.step()
 		}
 		began := time.Now()
-		if err := r.cover.leases.service.AwaitMigration(t.Context(), "one"); err != nil || time.Since(began) < 2*oneWay {
+		if err := r.owner.AwaitMigration(t.Context(), "one"); err != nil || time.Since(began) < 2*oneWay {
 			t.Errorf("the owner lets it through after %v (%v), before the backup has confirmed the hand-over", time.Since(began), err)
 		}
 		if err := r.backup.AwaitMigration(t.Context(), "one"); err != nil || r.backup.Stats().TakenOver != 1 {

@@ -1,22 +1,26 @@
 // Package backup lets a viewer's session outlive its edge. It runs package lease's protocol between nodes: it chooses each
 // session's backup edges, keeps them up to date, notices failures, and has a backup take over. That is a migration.
 //
-// Every node runs a Service, because any node may be an arbiter. One lock guards it. Shards never take that lock:
-// they hold a Cover for each session, which reaches the Service through atomics and mailboxes.
+// Every node runs a Service, because any node may be an arbiter. The three roles are the packages owner, standby and arbiter.
+// The Service tells them of the time and of messages, makes their calls, and runs their takeovers.
 package backup
 
 import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"spillway.example/spillway/internal/base/host"
-	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/arbiter"
+	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/backup/choice"
+	"spillway.example/spillway/internal/edge/backup/loop"
+	"spillway.example/spillway/internal/edge/backup/message"
+	"spillway.example/spillway/internal/edge/backup/owner"
+	"spillway.example/spillway/internal/edge/backup/peer"
+	"spillway.example/spillway/internal/edge/backup/standby"
 	"spillway.example/spillway/internal/edge/lease"
 )
 
@@ -43,155 +47,117 @@ type Service struct {
 	shards int  // the edge's
 	ctx    context.Context
 	stop   context.CancelFunc
-	wake   chan struct{}
-	tasks  mailbox.Box[func()] // from shards, to be run under the lock
 
-	takenOver, handedOver atomic.Int64
+	takenOver atomic.Int64
 
-	mu       sync.Mutex
-	clock    runningClock
-	choice   choice
-	peers    map[string]*peer         // the nodes that it calls or has called, by name
-	sessions map[string]*session      // that it owns
-	owners   map[lease.Process]*owner // the edges that it backs up
-	wards    map[string]*ward         // the sessions that it backs up
-	arriving map[string]*ward         // those that it has won, and has yet to seat or pass on
-	promises map[HoldID]*promise
-	draining bool   // it makes no more promises
-	holds    uint64 // the number of the latest. They begin at random, so no other process has the same
-	calls    uint64 // the serial of its latest request
-	contests []*contest
-	arbiter  *arbiter.Arbiter
+	loop    *loop.Loop // whose lock guards the rest
+	owner   *owner.Owner
+	backup  *standby.Backup
+	arbiter *arbiter.Arbiter
+	choice  choice.Policy
+	peers   *peer.Set
+	lines   []*line // by the peer's index
+	calls   uint64  // the serial of its latest request
 }
 
 // New returns a Service that only arbitrates, until Attach.
 func New(config Config) *Service {
-	s := &Service{
-		config: config, self: lease.Process(rand.Uint64() | 1), holds: rand.Uint64() >> 1, wake: make(chan struct{}, 1), clock: runningClock{due: mono.Never},
-		peers: map[string]*peer{}, sessions: map[string]*session{}, owners: map[lease.Process]*owner{}, wards: map[string]*ward{},
-		arriving: map[string]*ward{}, promises: map[HoldID]*promise{}, arbiter: arbiter.New(),
-	}
+	s := &Service{config: config, self: lease.Process(rand.Uint64() | 1), loop: loop.New()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
+	lastHold := rand.Uint64() >> 1
+	s.peers = peer.NewSet(&s.loop.Clock, config.Members, s.addPeer)
+	s.owner = owner.New(owner.Config{Name: config.Self.Name, Process: s.self, Context: s.ctx, Log: config.Log}, s.loop, s.peers)
+	s.backup = standby.New(standby.Config{Name: config.Self.Name, Process: s.self, LastHold: lastHold, Adopt: s.owner.Adopt, Connect: s.connect}, s.loop, s.peers)
+	s.arbiter = arbiter.New()
 	return s
 }
 
 // Attach has an edge take part in migrations. Call it before the node takes calls.
 func (s *Service) Attach(edge Edge, shards int) {
-	s.edge, s.shards, s.choice.spread = edge, shards, spreadOf(shards)
-	go s.run()
+	s.edge, s.shards = edge, shards
+	s.choice = choice.NewRing(choice.Config{Self: s.config.Self, ZoneOnly: s.config.ZoneOnly, Shards: shards, Homes: s.config.Homes, Peers: s.peers, Load: s.owner})
+	s.owner.Use(s.choice)
+	s.backup.Attach(edge)
+	go func() {
+		s.loop.Run(s.ctx, s.config.Host, s.step)
+		s.hangUp()
+	}()
+}
+
+// Owner returns the role to which sessions' Covers belong. It is nil if the Service is.
+func (s *Service) Owner() *owner.Owner {
+	if s == nil {
+		return nil
+	}
+	return s.owner
 }
 
 // Close stops the Service.
 func (s *Service) Close() { s.stop() }
 
-func (s *Service) run() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-s.ctx.Done():
-			s.hangUp()
-			return
-		case <-s.wake:
-		case <-timer.C:
-		}
-		s.config.Host.AwaitResume()
-		s.mu.Lock()
-		due := s.step(s.clock.look())
-		s.clock.due = due
-		s.mu.Unlock()
-		timer.Reset(due.Sub(mono.Now()))
-	}
-}
-
-func (s *Service) hangUp() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, p := range s.peers {
-		p.close()
-	}
-}
-
 // step does what is due, and returns when more will be.
 func (s *Service) step(now mono.Time) mono.Time {
-	s.runTasks()
-	next := s.review(now)
-	for _, p := range s.peers {
-		next = min(next, p.tendPact(now))
+	s.loop.RunTasks()
+	next := min(s.review(now), s.owner.Step(now), s.backup.Watch(now))
+	takeovers, due := s.backup.Contest(now)
+	if next = min(next, due); len(takeovers) > 0 {
+		s.config.Log.Warn("another edge has fallen silent; taking its sessions over", "sessions", len(takeovers))
+		go s.takeOver(takeovers)
 	}
-	for _, o := range s.owners {
-		next = min(next, s.watch(now, o))
-	}
-	next = min(next, s.tendContests(now))
-	for _, p := range s.peers { // last, because pacts put their claims into the calls
-		next = min(next, p.tendCalls(now))
-		p.publish(now)
+	for p := range s.peers.All() { // last, because pacts put their claims into the calls
+		next = min(next, s.lines[p.Index].tend(now))
+		s.owner.Publish(now, p)
 	}
 	return next
 }
 
-func (s *Service) runTasks() {
-	for _, task := range s.tasks.Take() {
-		task()
+// review decides which nodes to keep in touch with, if that is due, and returns when it next is.
+func (s *Service) review(now mono.Time) mono.Time {
+	if now < s.peers.ReviewAt {
+		return s.peers.ReviewAt
 	}
-}
-
-// kick has the Service take a step soon. It never blocks.
-func (s *Service) kick() {
-	select {
-	case s.wake <- struct{}{}:
-	default:
+	if members, changed := s.peers.Read(now); changed {
+		s.choice.SetMembers(members)
 	}
+	s.backup.DropLapsedPromises(now)
+	s.choice.Review(now)
+	s.owner.RestoreBackups(now)
+	s.backup.ReviewArbiters()
+	s.owner.ReviewPacts(now)
+	s.peers.ReviewAt = now.NextBeat(budget.ReviewInterval)
+	return s.peers.ReviewAt
 }
 
 // Exchange answers another node. The context ends when that node's connection does.
 func (s *Service) Exchange(connection context.Context, request Request) Reply {
-	reply := Reply{Process: s.self, Verdicts: make([]Verdict, len(request.Proposals))}
+	reply := Reply{Process: s.self, Verdicts: make([]message.Verdict, len(request.Proposals))}
 	if s.edge != nil {
 		reply.Condition = s.edge.Condition()
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.loop.Lock()
+	defer s.loop.Unlock()
 	reply.Votes = s.arbiter.Vote(request.From, request.Claims)
 	if s.edge != nil && request.To == s.self {
 		s.backUp(connection, &request, &reply)
 	} else if s.edge != nil {
 		reply.Candidates = s.edge.Candidates()
 	}
-	reply.Condition.Room -= len(s.arriving)
+	reply.Condition.Room -= s.backup.Arriving()
 	return reply
 }
 
-// Idle reports whether the node is in no open pact, as an owner or as a backup, and has delivered every session that it handed over.
-// A draining node can then stop without another noticing.
-func (s *Service) Idle() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.runTasks(); len(s.arriving)+len(s.contests) > 0 {
-		return false
+// backUp answers the part of a request that is for a backup. Standbys report through tasks, which are run in time for the reply.
+func (s *Service) backUp(connection context.Context, request *Request, reply *Reply) {
+	now := s.loop.Clock.Look()
+	if !s.backup.Admit(request) {
+		return
 	}
-	for _, p := range s.peers {
-		if p.pact != nil || len(p.transfers) > 0 {
-			return false
-		}
+	s.backup.StandBy(request, reply)
+	s.loop.RunTasks()
+	if takeovers := s.backup.Accept(now, request); len(takeovers) > 0 {
+		go s.takeOver(takeovers)
 	}
-	for _, o := range s.owners {
-		if o.side.State() == lease.Open {
-			return false
-		}
-	}
-	return true
-}
-
-// Stats describe an edge's migrations. Counts run from its start.
-type Stats struct {
-	Covered               int // sessions that a backup could take over now, and keep
-	CoveredInInterim      int // others, which a backup could serve until an edge that their clients have selected is back
-	TakenOver, HandedOver int
-}
-
-// Stats returns the edge's figures.
-func (s *Service) Stats() Stats {
-	lasting, interim := s.countCovered()
-	return Stats{lasting, interim, int(s.takenOver.Load()), int(s.handedOver.Load())}
+	s.backup.Grant(connection, now, request, reply)
+	s.loop.RunTasks()
+	s.backup.Tell(request, reply)
 }

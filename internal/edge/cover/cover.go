@@ -121,7 +121,7 @@ func (c *Cover) Init(shared *Shared, session Session, tx *sender.Sender, request
 // Admit notes what a new session's backups will need to know, if the edge has any. A client that moves by itself
 // and does not ask for names may not follow a nomination, as the Go client of 0.6.0 does not. It gets none.
 func (c *Cover) Admit(request signal.WatchRequest, offered *offer.Viewer) {
-	c.backups.Init(c.shared.Backups)
+	c.backups.Init(c.shared.Backups.Owner())
 	if c.shared.Backups != nil && (offered.WantsNames || !offered.Overlaps) {
 		d := &backup.Viewing{Request: request, Offer: *offered}
 		d.Request.Offer, d.Request.Replaces, d.Offer.Remote.Turns = "", "", nil
@@ -131,7 +131,7 @@ func (c *Cover) Admit(request signal.WatchRequest, offered *offer.Viewer) {
 
 // Inherit goes on with the cover of a session that has migrated to this edge.
 func (c *Cover) Inherit(m backup.Migration) {
-	c.backups.Inherit(m)
+	c.backups.Inherit(m.Arrival)
 	c.inherited, c.continuing, c.awaitsKeys = true, m.HandedOver, true
 	c.renewed, c.renewal = m.Renewed, m.Renewal
 	c.changes.Store(m.Changes.Dates(m.StatedAt))

@@ -9,7 +9,7 @@ import (
 
 // This file keeps the state that the backups have up to date.
 
-// State implements backup.Session.
+// State implements owner.Session.
 func (c *Cover) State(withSecrets bool) backup.State {
 	history, overlap := c.session.Record()
 	state := c.sender.Snapshot(c.plan.cut, c.Limits(), c.startCheck.answered)

@@ -48,7 +48,7 @@ func (tx *Sender) stranded() bool {
 	return true
 }
 
-// Lags returns the ages of the newest frames of the viewer's streams, as a backup.Proposal has them.
+// Lags returns the ages of the newest frames of the viewer's streams, as a proposal of a hand-over has them.
 // With forLack, the session moves for the streams that the edge lacks, so its heir must have fresh frames of those.
 func (tx *Sender) Lags(now mono.Time, forLack bool) []time.Duration {
 	lags := make([]time.Duration, len(tx.streams))

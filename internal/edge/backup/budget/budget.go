@@ -1,0 +1,160 @@
+// Package budget has every time that migrations use, besides those of package lease. Safety depends on none of them.
+package budget
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+// The distances between edges that the other times allow for.
+const (
+	// MaxRoundTrip is the longest at which renewals are granted before the owner would claim the pact.
+	MaxRoundTrip = 120 * time.Millisecond
+	// NearRoundTrip is the longest that a keyframe may wait for, since a playout buffer hides it.
+	NearRoundTrip = 15 * time.Millisecond
+)
+
+// When a side of a pact takes the other for failed.
+const (
+	// OwnerPatience is how long after its last granted renewal an owner claims the pact. One that is alive
+	// so claims before its backup does, and has the verdict of nearby arbiters before its term ends.
+	OwnerPatience = 250 * time.Millisecond
+	// BackupPatience is the silence after which a backup claims the pact. It is the longest that keeps the gap in the audio under 0.5 s.
+	BackupPatience = 370 * time.Millisecond
+	// ClosedPatience applies if the owner's connection has closed, since its process has most likely ended. Viewers are then nominated by the end of the term.
+	ClosedPatience = 250 * time.Millisecond
+	// RedialTime is how long an owner that is alive then has to connect again.
+	RedialTime = 200 * time.Millisecond
+	// StallPatience applies if either edge has lately stalled and come back, or the backup cannot carry the sessions.
+	// Viewers are then better off waiting out another stall than migrating.
+	StallPatience = 900 * time.Millisecond
+	// PausePatience applies if the owner's machine still takes connections for it. It outlasts a pause of 0.6 s,
+	// and leaves even a second backup time to take over before our clients ask again.
+	PausePatience = 800 * time.Millisecond
+	// ConnectAfter is the silence after which the backup connects to the owner's machine, to have the outcome by BackupPatience.
+	ConnectAfter = BackupPatience - MaxRoundTrip - 30*time.Millisecond
+	// SecondPatience is how long after winning its pact the second backup leaves the succession to the first.
+	// The two can notice the owner's silence a renewal's interval apart.
+	SecondPatience = lease.RenewInterval + 100*time.Millisecond
+	// ProbeLead is how long before its claim a side begins to call the arbiters, so that the claim does not wait for that round trip.
+	ProbeLead = 50 * time.Millisecond
+	// AbandonAfter is how long a side goes on claiming a pact. Every viewer has given its session up by then.
+	AbandonAfter = 30 * time.Second
+)
+
+// What counts as a stall.
+const (
+	// StallLimit is how late a step must come to show that the process has stood still.
+	StallLimit = 30 * time.Millisecond
+	// StallGap between two renewals shows that the owner has stalled.
+	StallGap = 2 * lease.RenewInterval
+	// StallMemory is how long a stall is remembered.
+	StallMemory = 30 * time.Second
+	// WakingTime is how long a process that has stood still takes to catch up with its feed and its viewers.
+	WakingTime = time.Second
+)
+
+// Calls to other nodes.
+const (
+	// CallTimeout bounds each call.
+	CallTimeout = time.Second
+	// DialTimeout bounds one that must connect first.
+	DialTimeout = 2 * CallTimeout
+	// PingInterval is the time between calls to a node with which there is no pact.
+	PingInterval = time.Second
+	// LeastCallGap lets a rush of joins or hand-overs share its calls.
+	LeastCallGap = 5 * time.Millisecond
+	// ReceiptCallGap does the same for viewers' requests. A crowd that leaves would otherwise fill a narrow path with calls.
+	ReceiptCallGap = 25 * time.Millisecond
+	// NewsTime is how long after an introduction a node is called as often as in a pact, to learn where it has heard the viewer.
+	NewsTime = 2 * time.Second
+	// UnneededLimit is how long the connection to a node is kept after its last use.
+	UnneededLimit = 2 * SweepInterval
+	// TransferLimit is how long a session is offered to a backup that does not answer. Its viewer has given it up by then.
+	TransferLimit = 5 * time.Second
+	// ReviewInterval is how often an edge reads the list of members.
+	ReviewInterval = 500 * time.Millisecond
+	// SweepInterval is how often it looks over all its sessions' backups, unless one of those has changed.
+	SweepInterval = 5 * time.Second
+)
+
+// Pacts and leases.
+const (
+	// PactInterval is the least time from the opening of a pact that fails to that of the next.
+	// It keeps sessions from going back and forth to a backup that answers only now and then.
+	PactInterval = OwnerPatience + time.Second
+	// EmptyLimit is how long a pact without sessions is kept open.
+	EmptyLimit = 500 * time.Millisecond
+	// LeastPactAge is how long a pact lasts before it is ended for a better one.
+	LeastPactAge = 2 * time.Second
+	// UpkeepInterval is how often a session looks after its leases while it awaits a grant. Its other ticks only compare them.
+	UpkeepInterval = lease.RenewInterval
+	// RestInterval is how often it does so otherwise.
+	RestInterval = time.Second
+	// RefreshInterval bounds the age of the state that a backup has of a thin stream.
+	RefreshInterval = 30 * time.Second
+	// LineupDelay is how long a change of a session's lineup may wait to be told to its backups.
+	LineupDelay = 10 * time.Second
+)
+
+// Giving a session its backups.
+const (
+	// IntroduceWithin is how long a viewer's answer waits for its backups.
+	IntroduceWithin = MaxRoundTrip + 20*time.Millisecond
+	// FirstCallWithin adds the three round trips that opening a connection takes.
+	FirstCallWithin = IntroduceWithin + 3*MaxRoundTrip
+	// ReturnWithin is how long an edge that has left is expected back.
+	ReturnWithin = time.Minute
+	// PostponedBy outlasts the rush of a failover. The sessions are then spread over as long again.
+	PostponedBy = 3 * time.Second
+	// HandshakeWithin is how long a pact is kept open for a stock client that has yet to connect. Only in a pact does a backup watch the owner.
+	HandshakeWithin = 1500 * time.Millisecond
+	// AbortDelay is how long an owner that has lost a pact may take to come back and finish its handshakes.
+	// Its viewers then still learn of the failure within 3 s of their offers.
+	AbortDelay = time.Second
+	// FirstNewsWithin is how long an owner may take to learn that a backup has heard a new viewer.
+	FirstNewsWithin = 1500 * time.Millisecond
+	// PionCandidateTime is how long Pion may take to add an answer's candidates.
+	PionCandidateTime = 50 * time.Millisecond
+	// FirstRecallPause is the least time between two recalls of a place. It doubles until the viewer answers there.
+	FirstRecallPause = time.Second
+	// LongestRecallPause is where the doubling ends.
+	LongestRecallPause = 20 * time.Second
+)
+
+// Hand-overs.
+const (
+	// ProposalGap is the least time between the calls that ask an heir for its verdict. It grows with the proposal's age.
+	ProposalGap = 20 * time.Millisecond
+	// ProposalTime is how long a proposal stands after it was last wanted, and how long a verdict holds.
+	ProposalTime = 500 * time.Millisecond
+	// PromiseTime is how long an heir keeps a seat after it was last asked. It outlasts the verdict and the transfer's call.
+	PromiseTime = 2 * ProposalTime
+	// LeastProbeGap is the time between an heir's checks of a viewer. It grows to a quarter of the time for which they have had no answer.
+	LeastProbeGap = 100 * time.Millisecond
+	// HeirTime is how long after a call of HandOver the session stays out of its other backup's pact.
+	HeirTime = 500 * time.Millisecond
+	// NextHeirAfter is how long a session's first taker may take to be ready before the next is asked too.
+	NextHeirAfter = 400 * time.Millisecond
+	// UnheardWait is how long a drain waits for a viewer to answer an heir. Its own link may be down for the moment.
+	UnheardWait = 1500 * time.Millisecond
+	// FeedbackWait is how long after it has answered an heir a viewer's feedback may take to reach the owner.
+	FeedbackWait = 300 * time.Millisecond
+	// CatchUpWait is how long a session that is being served waits for its heir's streams.
+	CatchUpWait = 8 * time.Second
+)
+
+// Takeovers.
+const (
+	// TakeoverPause separates two bursts of takeovers.
+	TakeoverPause = 2 * time.Millisecond
+	// RoomRetry is how soon a session that has found no room is tried again.
+	RoomRetry = 50 * time.Millisecond
+	// TurnWait is how long a session waits for its turn at an edge that has room, before it is passed on. That uses up a backup.
+	TurnWait = 150 * time.Millisecond
+	// PassOnWithin is how long a backup that has never heard a session's viewer tries to pass the session on. The viewer's check may have been lost.
+	PassOnWithin = 300 * time.Millisecond
+	// MigrationPoll is how often a request that waits for a migration looks again.
+	MigrationPoll = 10 * time.Millisecond
+)

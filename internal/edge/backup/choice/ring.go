@@ -1,0 +1,144 @@
+package choice
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/affinity"
+	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/backup/message"
+	"spillway.example/spillway/internal/edge/backup/peer"
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+const (
+	// An edge spreads its backups over spreadPerShard other edges for each of its shards, and over maxSpread at most. Each costs ten calls a second.
+	// An edge of one shard has no other core for those calls, and uses minSpread. See journal/spread-of-backups.md.
+	spreadPerShard, minSpread, maxSpread = 16, 4, 48
+	// To find a number of usable nodes, an edge tries at most searchFactor times as many.
+	searchFactor = 4
+)
+
+// spreadOf returns over how many edges one with so many shards spreads its backups.
+func spreadOf(shards int) int {
+	if shards == 1 {
+		return minSpread
+	}
+	return min(spreadPerShard*shards, maxSpread)
+}
+
+// Ring is the Policy by which each edge takes its backups from the edges that follow it on a ring, in its own zone if it can.
+type Ring struct {
+	Config
+	spread         int           // how many usable backups are wanted
+	ordered        []peer.Member // the members, in the order in which they are tried
+	edges          []*peer.Peer
+	withNeighbours []*peer.Peer // the edges, and those that may share an audience with this one
+	arbiters       []*peer.Peer
+}
+
+// NewRing returns a Ring that knows no members yet.
+func NewRing(config Config) *Ring { return &Ring{Config: config, spread: spreadOf(config.Shards)} }
+
+// SetMembers implements Policy. Each edge begins with the nodes after itself, so all back up about as many sessions.
+func (c *Ring) SetMembers(members []peer.Member) {
+	own, distances := affinity.Position(c.Self.Name), make(map[string]uint64, len(members))
+	for _, m := range members {
+		distances[m.Name] = affinity.Position(m.Name) - own
+	}
+	c.ordered = slices.SortedFunc(slices.Values(members), func(a, b peer.Member) int {
+		return cmp.Or(c.backupRank(a)-c.backupRank(b), cmp.Compare(distances[a.Name], distances[b.Name]))
+	})
+}
+
+// Review implements Policy.
+func (c *Ring) Review(now mono.Time) {
+	c.listBackups(now)
+	c.listNeighbours()
+	c.listArbiters()
+}
+
+// AwaitsFirstCalls implements Policy.
+func (c *Ring) AwaitsFirstCalls() bool {
+	return slices.ContainsFunc(c.edges, func(p *peer.Peer) bool { return p.Health == peer.Untried })
+}
+
+// Wish implements Policy.
+func (c *Ring) Wish(viewing *message.Viewing) Wish {
+	return Wish{Homes: c.Homes.Groups(viewing.Request), Stock: !viewing.Offer.Overlaps}
+}
+
+// backupRank prefers another machine, and then the edge's own zone.
+func (c *Ring) backupRank(m peer.Member) int {
+	return rank(m.Absent, m.Machine == c.Self.Machine, m.Zone != c.Self.Zone)
+}
+
+// listBackups lists the edges from which new sessions get their backups. It looks past those that are unusable or full.
+func (c *Ring) listBackups(now mono.Time) {
+	c.edges = c.edges[:0]
+	var usable, roomy, lastRank int
+	for _, m := range c.ordered {
+		if !m.Edge || c.ZoneOnly && m.Zone != c.Self.Zone {
+			continue
+		}
+		if roomy == c.spread || usable == 2*c.spread || len(c.edges) == searchFactor*c.spread || usable >= lease.MaxBackups && roomy > 0 && c.backupRank(m) > lastRank {
+			return
+		}
+		p := c.Peers.Need(m.Name)
+		if c.edges = append(c.edges, p); p.Health == peer.Untried || p.MayBackUp(now) {
+			usable, roomy, lastRank = usable+1, roomy+rank(p.Health == peer.Untried || p.Condition.Room > 0), c.backupRank(m)
+		}
+	}
+}
+
+// Backups implements Policy.
+// Among equals, an edge is drawn in proportion to its room, so a dead edge's sessions go where they fit.
+// A session with home edges gets those, since they have its streams. homeRank has the exceptions.
+func (c *Ring) Backups(now mono.Time, wish Wish) (chosen []*peer.Peer) {
+	edges := c.edges
+	if len(wish.Homes) > 0 {
+		edges = c.withNeighbours
+	}
+	for range lease.MaxBackups {
+		var best *peer.Peer
+		var bestRank, equals, room int
+		for _, p := range edges {
+			if !p.MayBackUp(now) || slices.Contains(chosen, p) {
+				continue
+			}
+			besideFirst := len(chosen) > 0 && p.Member.Machine == chosen[0].Member.Machine
+			r := rank(!p.Condition.Serving, p.Member.Machine == c.Self.Machine, p.Condition.Room <= 0, p.Member.Zone != c.Self.Zone, besideFirst)
+			weight := p.Condition.Room
+			if len(wish.Homes) > 0 {
+				weight = c.spareRoom(p)
+				r = r*homeRanks + c.homeRank(p, wish, len(chosen) == 0)
+			}
+			if best == nil || r < bestRank {
+				bestRank, equals, room = r, 0, 0
+			}
+			if weight = max(weight, 1); r == bestRank && equals < c.spread {
+				if equals, room = equals+1, room+weight; rand.N(room) < weight {
+					best = p
+				}
+			}
+		}
+		if best != nil {
+			chosen = append(chosen, best)
+		}
+	}
+	return chosen
+}
+
+// Returning implements Policy. It returns the edge that answered last, if that may only be restarting.
+func (c *Ring) Returning(now mono.Time) (awaited []*peer.Peer) {
+	since := now.Add(-budget.ReturnWithin)
+	for p := range c.Peers.All() {
+		allowed := p.RoundTrip <= budget.MaxRoundTrip && (!c.ZoneOnly || p.Member.Zone == c.Self.Zone)
+		if allowed && p.Candidates != nil && (p.AnsweredAt > since || p.AnsweredAt == since && awaited != nil && p.Name < awaited[0].Name) {
+			awaited, since = []*peer.Peer{p}, p.AnsweredAt
+		}
+	}
+	return awaited
+}

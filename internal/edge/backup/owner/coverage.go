@@ -1,0 +1,68 @@
+package owner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+// This file decides which sessions would outlive this edge if it died now.
+
+// prospect is what would become of a session at its edge's death.
+type prospect struct {
+	heirs   backupPair // that could take it over, if they have room
+	interim bool       // its client might select none of them, and cannot be asked to open a new session
+}
+
+// prospect returns the session's. An heir has its keys, a feed, a path to its viewer and a panel that it could win.
+func (owned *session) prospect() (p prospect) {
+	l := owned.lineup.Load()
+	p.interim = l.Stock
+	for r := range lease.MaxBackups {
+		if b := owned.leased[r].Load(); b != nil && b.pact.winnable.Load() && l.takes(b.place) {
+			p.heirs[r], p.interim = l.peers[b.place], p.interim && !l.mayStayAt(b.place)
+		}
+	}
+	return p
+}
+
+// choices returns how many heirs there are.
+func (p prospect) choices() (n int) {
+	for _, heir := range p.heirs {
+		if heir != nil {
+			n++
+		}
+	}
+	return n
+}
+
+// Covered shares the backups' room out among the sessions, and returns how many could stay there, and how many only in the interim.
+// It takes the lock itself.
+func (o *Owner) Covered() (lasting, interim int) {
+	o.loop.Lock()
+	o.loop.RunTasks()
+	sessions := slices.Collect(maps.Values(o.sessions))
+	o.loop.Unlock()
+
+	counts, taken := map[prospect]int{}, map[*backupPeer]int{}
+	for _, owned := range sessions {
+		counts[owned.prospect()]++
+	}
+	for _, p := range slices.SortedFunc(maps.Keys(counts), func(a, b prospect) int { return cmp.Compare(a.choices(), b.choices()) }) {
+		seated := 0
+		for _, heir := range p.heirs {
+			if heir != nil {
+				more := max(min(counts[p]-seated, int(heir.room.Load())-taken[heir]), 0)
+				seated, taken[heir] = seated+more, taken[heir]+more
+			}
+		}
+		if p.interim {
+			interim += seated
+		} else {
+			lasting += seated
+		}
+	}
+	return lasting, interim
+}

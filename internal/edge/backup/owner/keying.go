@@ -1,0 +1,66 @@
+package owner
+
+import (
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+// Keying says whether a session's backups have its secrets. One that lacks them would abort the handshake if the owner failed.
+type Keying uint8
+
+// The states of Keying.
+const (
+	Keyed      Keying = iota // all have them
+	UnderWay                 // one is in a pact with the owner, and has yet to confirm them
+	OutOfReach               // only backups that are in no pact lack them
+	Alone                    // no edge stands by
+)
+
+// Keying returns the session's. The next Step looks again.
+func (c *Cover) Keying() Keying {
+	c.upkeepAt = 0
+	owned, l := c.owned(), c.leases
+	if owned == nil {
+		return Keyed
+	}
+	for r, b := range l.bonds {
+		if b != nil && l.keyed[r] != b {
+			return UnderWay
+		}
+	}
+	lineup := owned.lineup.Load()
+	for _, i := range lineup.others() {
+		if !lineup.Places[i].Unlisted && !slices.ContainsFunc(l.keyed[:], func(b *bond) bool { return b != nil && b.place == i }) {
+			return OutOfReach
+		}
+	}
+	if l.keyed[lease.First] == nil && l.keyed[lease.Second] == nil {
+		return Alone
+	}
+	return Keyed
+}
+
+// awaitHandshake opens a pact with a peer that is to stand by for a stock client.
+func (p *backupPeer) awaitHandshake(now mono.Time) {
+	p.handshakesUntil = now.Add(budget.HandshakeWithin)
+	p.wanted.Store(true)
+}
+
+// HeardElsewhereFor returns for how long a backup is known to have heard the viewer. Any goroutine may call it, and Abort too.
+func (c *Cover) HeardElsewhereFor(now mono.Time) time.Duration {
+	if owned := c.owned(); owned != nil && owned.heardAt.Load() != 0 {
+		return now.Sub(mono.Time(owned.heardAt.Load()))
+	}
+	return 0
+}
+
+// Abort has the backups end the viewer's handshake once they are dismissed.
+func (c *Cover) Abort() {
+	if owned := c.owned(); owned != nil {
+		owned.aborted.Store(true)
+	}
+}

@@ -1,0 +1,97 @@
+// Package owner keeps the backups of an edge's sessions able to take over, and hands sessions to them.
+//
+// Shards hold a Cover for each session, which reaches the Owner through atomics and mailboxes.
+package owner
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/backup/choice"
+	"spillway.example/spillway/internal/edge/backup/loop"
+	"spillway.example/spillway/internal/edge/backup/peer"
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+// Config describes an Owner.
+type Config struct {
+	Name    string // the node's
+	Process lease.Process
+	Context context.Context // ends when the node stops
+	Log     *slog.Logger
+}
+
+// Owner is an edge's part as the one that serves sessions. Its methods are called under the loop's lock, unless they say otherwise.
+type Owner struct {
+	config Config
+	loop   *loop.Loop
+	peers  *peer.Set
+	choice choice.Policy
+
+	backups    []*backupPeer // by the peer's index
+	sessions   map[string]*session
+	sweepAt    mono.Time // when to look over all the sessions' backups
+	handedOver atomic.Int64
+}
+
+// New returns an Owner without sessions. It must be told of each of the peers with Add.
+func New(config Config, l *loop.Loop, peers *peer.Set) *Owner {
+	return &Owner{config: config, loop: l, peers: peers, sessions: map[string]*session{}}
+}
+
+// Use sets how backups and arbiters are chosen. Call it before the first session.
+func (o *Owner) Use(policy choice.Policy) { o.choice = policy }
+
+// Step opens, claims and closes pacts. It returns when it next has something to do.
+func (o *Owner) Step(now mono.Time) mono.Time {
+	next := mono.Never
+	for p := range o.peers.All() {
+		next = min(next, o.backups[p.Index].tendPact(now))
+	}
+	return next
+}
+
+// RestoreBackups asks the edges that should stand by for a session, and do not, if that is due.
+func (o *Owner) RestoreBackups(now mono.Time) {
+	if now >= o.sweepAt {
+		o.sweepAt = now.Add(budget.SweepInterval)
+		for _, owned := range o.sessions {
+			o.restore(now, owned)
+		}
+	}
+}
+
+// ReviewPacts ends those that could have better arbiters.
+func (o *Owner) ReviewPacts(now mono.Time) {
+	for p := range o.peers.All() {
+		o.backups[p.Index].reviewPact(now)
+	}
+}
+
+// Idle reports whether the edge has no open pact, and has delivered every session that it handed over.
+func (o *Owner) Idle() bool {
+	return !o.anyBackup(func(p *backupPeer) bool { return p.pact != nil || len(p.transfers) > 0 })
+}
+
+// Transfers reports whether a session is on its way to another edge.
+func (o *Owner) Transfers(session string) bool {
+	return o.anyBackup(func(p *backupPeer) bool {
+		return slices.ContainsFunc(p.transfers, func(t transfer) bool { return t.Lease.Hold.Session == session })
+	})
+}
+
+func (o *Owner) anyBackup(is func(*backupPeer) bool) bool {
+	for p := range o.peers.All() {
+		if is(o.backups[p.Index]) {
+			return true
+		}
+	}
+	return false
+}
+
+// HandedOver counts the sessions that the edge has given to others. Any goroutine may call it.
+func (o *Owner) HandedOver() int { return int(o.handedOver.Load()) }

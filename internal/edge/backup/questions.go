@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"spillway.example/spillway/internal/edge/backup/budget"
+)
+
+// This file is what the edge and the node ask of the Service.
+
+// Idle reports whether the node is in no open pact, as an owner or as a backup, and has delivered every session that it handed over.
+// A draining node can then stop without another noticing.
+func (s *Service) Idle() bool {
+	s.loop.Lock()
+	defer s.loop.Unlock()
+	s.loop.RunTasks()
+	return !s.backup.TakingOver() && s.owner.Idle() && !s.backup.InPact()
+}
+
+// Drain has the edge promise no more seats. It reports whether a session may yet take one that was promised before.
+// Its last owner cannot take that session back, so the edge must seat it and then hand it over like the others.
+func (s *Service) Drain() (expectsMore bool) {
+	s.loop.Lock()
+	defer s.loop.Unlock()
+	s.loop.RunTasks()
+	return s.backup.Drain()
+}
+
+// StandsBy reports whether the edge backs a session up, or is taking it over.
+func (s *Service) StandsBy(session string) bool {
+	s.loop.Lock()
+	defer s.loop.Unlock()
+	s.loop.RunTasks()
+	return s.backup.StandsBy(session)
+}
+
+// AwaitMigration returns once a session is neither on its way from this edge to another, nor waiting for its seat here.
+// Meanwhile no edge would find it, although it lives. It returns ErrElsewhere if this edge could yet take the session over.
+func (s *Service) AwaitMigration(ctx context.Context, session string) error {
+	for {
+		if migrates, err := s.locate(session); !migrates {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(budget.MigrationPoll):
+		}
+	}
+}
+
+func (s *Service) locate(session string) (migrates bool, err error) {
+	s.loop.Lock()
+	defer s.loop.Unlock()
+	if s.loop.RunTasks(); s.owner.Transfers(session) {
+		return true, nil
+	}
+	return s.backup.Locate(session)
+}
+
+// Stats describe an edge's migrations. Counts run from its start.
+type Stats struct {
+	Covered               int // sessions that a backup could take over now, and keep
+	CoveredInInterim      int // others, which a backup could serve until an edge that their clients have selected is back
+	TakenOver, HandedOver int
+}
+
+// Stats returns the edge's figures.
+func (s *Service) Stats() Stats {
+	lasting, interim := s.owner.Covered()
+	return Stats{lasting, interim, int(s.takenOver.Load()), s.owner.HandedOver()}
+}

@@ -1,0 +1,91 @@
+package standby
+
+import (
+	"cmp"
+	"net/netip"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup/message"
+	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/rtc/udp"
+)
+
+// replica is a session that this edge backs up.
+type replica struct {
+	backup      *Backup
+	id          message.HoldID
+	description *message.Description
+	standby     Standby
+	owner       *ownerState // the latest to speak of it
+	hold        lease.Hold
+	latest      message.Lease
+	notedAt     mono.Time      // when that came
+	viewer      netip.AddrPort // where an owner last reached it
+	paths       []udp.Ends     // on which it has heard the viewer
+	connected   bool           // the viewer is known to have finished its handshake
+	lapsed      bool           // its standby has closed
+}
+
+// Reached implements transport.StandbyWatcher.
+func (r *replica) Reached(paths []udp.Ends) {
+	r.backup.loop.Post(func() {
+		r.paths, r.owner.reached = paths, append(r.owner.reached, message.Reached{Hold: r.id, Paths: paths})
+	})
+}
+
+// Closed implements transport.StandbyWatcher.
+func (r *replica) Closed() { r.backup.loop.Post(func() { r.backup.lapse(r) }) }
+
+// note takes a lease in place of the last one. A lease leaves out what the backup already has.
+func (r *replica) note(l *message.Lease) {
+	l.Secrets, l.Lineup = cmp.Or(l.Secrets, r.latest.Secrets), cmp.Or(l.Lineup, r.latest.Lineup)
+	r.viewer = cmp.Or(l.Path.Peer, r.viewer)
+	r.latest, r.notedAt, r.connected = *l, mono.Now(), true
+}
+
+// replica returns the replica of a hold, or nil if that is spent.
+func (b *Backup) replica(hold message.HoldID) *replica {
+	if r := b.replicas[hold.Session]; r != nil && r.id == hold {
+		return r
+	}
+	return nil
+}
+
+// restartsAs reports whether an introduction only restarts ICE for a session that the edge could take over.
+func (r *replica) restartsAs(introduction message.Introduction) bool {
+	d := introduction.Description
+	return r.paths != nil && introduction.Paths == nil && d.RestartedFrom != "" && (d.RestartedFrom == r.description.Local.Ufrag || d.Local == r.description.Local)
+}
+
+// restart takes the new credentials. The replica keeps its hold, its lease and its paths, since the owner may fail at any point of the restart.
+func (r *replica) restart(o *ownerState, d *message.Description) {
+	if d.Local != r.description.Local {
+		r.standby.Restarted(d.Local, d.Remote.Credentials)
+	}
+	r.description, o.reached = d, append(o.reached, message.Reached{Hold: r.id, Paths: r.paths})
+}
+
+// drop forgets a replica for good, which spends its hold.
+func (b *Backup) drop(r *replica) {
+	if b.replica(r.id) != nil {
+		delete(b.replicas, r.id.Session)
+		r.owner.spent = append(r.owner.spent, r.id)
+	}
+}
+
+// followViewer has a standby look for its viewer, if a lease shows that at a new address. A client does not check its backups again when that changes.
+// A new owner's port is no such sign, since some NATs give each peer another.
+func (b *Backup) followViewer(r *replica, viewer netip.AddrPort, sameOwner bool) {
+	moved := viewer.Addr() != r.viewer.Addr() || sameOwner && viewer != r.viewer
+	if moved && viewer.IsValid() && r.viewer.IsValid() && r.paths != nil && !message.LeadTo(r.paths, viewer) {
+		r.standby.ViewerMoved(message.LikelyPaths(viewer, b.edge.Candidates()))
+	}
+}
+
+// findViewer has a standby check a Pion client that has connected without its check arriving, at the address from which
+// it called its owner. Other clients that check no backup may not follow one.
+func (b *Backup) findViewer(r *replica, viewer netip.AddrPort) {
+	if r.paths == nil && message.IsPion(r.description.Remote.Credentials) {
+		r.standby.Recall(message.LikelyPaths(viewer, b.edge.Candidates()), false)
+	}
+}

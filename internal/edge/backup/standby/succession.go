@@ -1,0 +1,105 @@
+package standby
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/backup/loop"
+	"spillway.example/spillway/internal/edge/backup/message"
+	"spillway.example/spillway/internal/edge/backup/peer"
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+// When an owner fails, both backups of a session win their pacts with it. The one that then wins the session's succession
+// takes it over. See journal/second-backup.md.
+
+// contest is a backup's claim of one succession, after it has won the pact.
+type contest struct {
+	won        lease.Inheritance
+	wonAt      loop.RunTime
+	patience   time.Duration // for which the succession is left to the other backup
+	succession message.Packed[message.Succession]
+	replicas   []*replica
+
+	id    lease.Pact // these two are read from the succession when its claim is due
+	panel *peer.Panel
+}
+
+// inherit takes over those sessions of a won pact that are in no other, and begins the contests for the rest.
+func (b *Backup) inherit(o *ownerState, won lease.Inheritance) {
+	if won == (lease.Inheritance{}) {
+		return
+	}
+	bySuccession, incomplete := map[string]*contest{}, b.lacksSessions(won.Pact)
+	for _, r := range append(slices.Collect(maps.Values(b.replicas)), o.lapsed...) {
+		if r.hold.Pact() != won.Pact {
+			continue
+		}
+		key := string(r.latest.Succession.Bytes())
+		c := bySuccession[key]
+		if c == nil {
+			c = &contest{won: won, wonAt: b.loop.Clock.Now(), succession: r.latest.Succession}
+			if r.latest.Rank != lease.First {
+				c.patience = budget.SecondPatience
+			} else if incomplete {
+				c.patience = 2 * budget.SecondPatience
+			}
+			bySuccession[key], b.contests = c, append(b.contests, c)
+		}
+		c.replicas = append(c.replicas, r)
+	}
+	b.loop.Kick()
+}
+
+// lacksSessions reports whether the owner failed while it was bringing sessions from an earlier pact into this one.
+// Their other backup has them all, and can take none of them over if this edge wins the succession.
+func (b *Backup) lacksSessions(pact lease.Pact) bool {
+	for _, r := range b.replicas {
+		if held := r.hold.Pact(); held.Owner == pact.Owner && held.Serial < pact.Serial && r.latest.Rank == lease.First {
+			return true
+		}
+	}
+	return false
+}
+
+// Contest claims the successions that are due. It returns the takeovers of those that are won, and when it next has something to do.
+func (b *Backup) Contest(now mono.Time) (takeovers []*Takeover, next mono.Time) {
+	next = mono.Never
+	b.contests = slices.DeleteFunc(b.contests, func(c *contest) (over bool) {
+		winner, due := b.pressContest(now, c)
+		if next = min(next, due); winner != b.config.Process {
+			return winner != 0
+		}
+		for _, r := range c.replicas {
+			if b.mayInherit(r) && r.hold.Inherit(c.won.Pact) {
+				takeovers = append(takeovers, b.takeover(r, c.won.StoppedAt, false))
+			}
+		}
+		return true
+	})
+	return takeovers, next
+}
+
+// pressContest claims a succession if that is due. It returns the winner if that is known, and when to call it again.
+func (b *Backup) pressContest(now mono.Time, c *contest) (winner lease.Process, next mono.Time) {
+	switch due := b.loop.Clock.After(c.wonAt, c.patience); {
+	case len(c.succession.Bytes()) == 0:
+		return b.config.Process, mono.Never
+	case c.patience > 0 && now < due:
+		return 0, due
+	case now >= b.loop.Clock.After(c.wonAt, budget.AbandonAfter):
+		return peer.Abstention, mono.Never
+	case c.panel == nil:
+		var succession message.Succession
+		unclaimed := slices.ContainsFunc(c.replicas, func(r *replica) bool { return r.hold.Pact() == c.won.Pact && !r.lapsed })
+		if !unclaimed || c.succession.Unpack(&succession) != nil || len(succession.Panel) > lease.MaxPanel {
+			return peer.Abstention, mono.Never
+		}
+		c.id, c.panel = succession.Pact, b.peers.NewPanel(succession.Panel)
+	}
+	c.panel.Claim(c.id)
+	return c.panel.Winner(c.id), mono.Never
+}

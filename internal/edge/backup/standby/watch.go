@@ -1,0 +1,155 @@
+package standby
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/backup/loop"
+	"spillway.example/spillway/internal/edge/backup/peer"
+	"spillway.example/spillway/internal/edge/lease"
+)
+
+// This file decides when a backup takes an owner for failed.
+
+// ownerState is what is known of an edge whose sessions this one backs up. It is kept for good, so that a pact which has ended is never opened again.
+type ownerState struct {
+	node    string
+	side    lease.Backup
+	panel   *peer.Panel  // of the latest pact
+	unheard []*peer.Peer // the arbiters of this pact and earlier ones whose latest calls have failed
+
+	news              // that it has yet to be told
+	told   news       // in the latest reply, which it may not have read
+	serial uint64     // of the request that had that reply
+	lapsed []*replica // since that reply
+
+	calledAt   loop.RunTime    // its latest request
+	heardAt    loop.RunTime    // its latest renewal
+	stalledAt  mono.Time       // when it last came back from a stall
+	connection context.Context // of its latest renewal
+	closedAt   loop.RunTime    // when that ended; zero while it is open
+	probed     bool            // the backup has tried to connect to it since that renewal
+	paused     bool            // its machine has taken that connection, so only its process stands still
+}
+
+// heardFrom notes an owner's renewal. If it continues a pact, it was due a renewal's interval after the last.
+func (b *Backup) heardFrom(now mono.Time, o *ownerState, continues bool) {
+	if continues && now > b.loop.Clock.After(o.heardAt, budget.StallGap) {
+		o.stalledAt = now
+	}
+	o.heardAt, o.probed, o.paused = b.loop.Clock.Now(), false, false
+}
+
+// probeMachine finds out whether a silent owner's process still exists, if that is due. Otherwise it returns when it will be.
+func (b *Backup) probeMachine(now mono.Time, o *ownerState) mono.Time {
+	if due := b.loop.Clock.After(o.heardAt, budget.ConnectAfter); now < due {
+		return due
+	}
+	if !o.probed && o.closedAt == 0 {
+		o.probed = true
+		heardAt := o.heardAt
+		b.config.Connect(o.node, func() { o.paused = o.paused || o.heardAt == heardAt })
+	}
+	return mono.Never
+}
+
+// noteConnection has the Backup learn when the connection that carries an owner's renewals ends.
+func (b *Backup) noteConnection(connection context.Context, o *ownerState) {
+	if o.connection == connection {
+		return
+	}
+	o.connection, o.closedAt = connection, 0
+	context.AfterFunc(connection, func() {
+		b.loop.Post(func() {
+			if o.connection == connection {
+				o.closedAt = b.loop.Clock.Now()
+			}
+		})
+		b.loop.Kick()
+	})
+}
+
+// watch claims the pact of an owner that has fallen silent. It returns when it next has something to do.
+func (b *Backup) watch(now mono.Time, o *ownerState) mono.Time {
+	if o.side.State() != lease.Open {
+		if now >= b.loop.Clock.After(o.calledAt, budget.AbandonAfter) {
+			o.news, o.told, o.lapsed = news{}, news{}, nil
+		}
+		return mono.Never
+	}
+	pact := o.side.Pact()
+	winner, next := o.panel.Press(now, b.claimAt(now, o), pact, b.config.Process)
+	if winner == 0 && now >= b.loop.Clock.After(o.heardAt, budget.AbandonAfter) {
+		winner = pact.Owner // giving a pact up is always safe
+	}
+	if b.inherit(o, o.side.Decided(pact, winner)); winner == b.config.Process {
+		b.abortUnkeyed(o)
+	}
+	return min(next, b.probeMachine(now, o), now.NextBeat(lease.RenewInterval)) // the clock sees a stall only if a step is due in it
+}
+
+// claimAt returns when to claim an owner's open pact, unless a renewal comes first.
+func (b *Backup) claimAt(now mono.Time, o *ownerState) mono.Time {
+	due := b.loop.Clock.After(o.heardAt, budget.BackupPatience)
+	if o.paused && o.closedAt == 0 {
+		due = b.loop.Clock.After(o.heardAt, budget.PausePatience)
+	}
+	if now.Sub(max(o.stalledAt, b.loop.Clock.WokeAt())) < budget.StallMemory || now >= due && !b.canCarry(o.side.Pact()) {
+		due = b.loop.Clock.After(o.heardAt, budget.StallPatience)
+	}
+	if o.closedAt != 0 {
+		due = min(due, max(b.loop.Clock.After(o.heardAt, budget.ClosedPatience), b.loop.Clock.After(o.closedAt, budget.RedialTime)))
+	}
+	return due
+}
+
+// canCarry reports whether this edge has a feed, and room for the sessions of a pact. Those of which it is
+// the second backup would go to other edges, which it takes to have as much room as itself.
+func (b *Backup) canCarry(pact lease.Pact) bool {
+	var first, second int
+	for _, r := range b.replicas {
+		switch {
+		case r.hold.Pact() != pact:
+		case r.latest.Rank == lease.First:
+			first++
+		default:
+			second++
+		}
+	}
+	condition := b.edge.Condition()
+	return condition.Serving && condition.AtOnce >= max(first, second)
+}
+
+// reviewArbiters keeps in touch with an owner's arbiters, and notes those that do not answer. The owner may take
+// such a node off the panel, and must learn when it can have it back.
+func (o *ownerState) reviewArbiters() {
+	for _, p := range o.panel.Peers() {
+		if !slices.Contains(o.unheard, p) {
+			o.unheard = append(o.unheard, p)
+		}
+	}
+	o.unheard = slices.DeleteFunc(o.unheard, func(p *peer.Peer) bool {
+		p.Need()
+		return p.Health != peer.Down || !p.Listed && !slices.Contains(o.panel.Peers(), p)
+	})
+}
+
+// abortUnkeyed has the viewers told whose handshakes a failed owner has left unfinished. No backup has keys for those sessions.
+// A session that another backup has taken over has a new owner by then, and so is left alone.
+func (b *Backup) abortUnkeyed(o *ownerState) {
+	calledAt := o.calledAt
+	time.AfterFunc(budget.AbortDelay, func() {
+		b.loop.Post(func() {
+			for _, r := range b.replicas {
+				if r.owner == o && o.calledAt == calledAt && !r.connected {
+					b.drop(r)
+					r.standby.Abort()
+				}
+			}
+		})
+		b.loop.Kick()
+	})
+}
