@@ -62,3 +62,22 @@ A seeded test of senders whose tracks begin, pause and return at random found al
 - A layer whose next segment was still open looked paused.
 - A choice between two stand-ins was made before the better one could be seen, and a return skipped an earlier keyframe that had been listed.
 - A cut at another layer's first picture is undone if that layer stops at once, so such an entry waits.
+
+## A second reading
+
+**Review.** A model reviewer who did not write the change ran it on real processes, and read every changed test.
+
+- Kills and drains of senders, relays and origins gave no false hole. Kills, pauses and a full disk at the packager gave holes that matched the missing frames. One folder went through 0.7.0, 0.7.1 and this code with every frame kept, and `--record-only` lost nothing behind an origin and a relay of 0.7.1 with eleven streams.
+- It found [false holes](bugs/holes-that-a-copy-has-filled.md), [a changed entry](bugs/retention-moves-a-clips-start.md) and [pictures that ffmpeg repeated](bugs/stills-repeat-in-ffmpeg.md).
+- The tests of a packager's downtime and of skipped AAC fail when their checks are taken out of the code.
+- The power-cut test had become weaker, since a replay now leaves out a file that is named and missing. It now fails on such a file. Clearing its settled marks takes nothing away that it checked before.
+- The removed test of a subscription and the clause about 80 pictures covered code that has gone. Decoding group by group is needed, since delayed pictures keep their numbers, and the count is still exact. The earlier date of the backup and the clock in the test of AAC leave their assertions as strict.
+
+A recording of 8 hours with two layers and Opus, in three alternating runs against 0.7.1:
+
+| | 0.7.1 | With journals |
+|---|---|---|
+| Storing it, without syncs | 4.7 to 7.6 s | 7.3 to 9.1 s |
+| Opening it | 0.23 to 0.25 s | 0.48 s |
+| A playlist of video | 25 to 70 ms | 30 to 43 ms |
+| The export | 14.9 to 19.6 s | 13.8 to 17.3 s |

@@ -37,11 +37,12 @@ func (c *exportCommand) Run(ctx context.Context) error {
 		return err
 	}
 	clip, audio := whole.Between(c.From, c.To), map[string]hls.Rendition{"opus": hls.Opus, "aac": hls.AAC}[c.Audio]
+	holes := describeHoles(clip.ExportedHoles(audio))
 	switch {
 	case whole.Empty():
-		return fmt.Errorf("%s has no recording of %s%s", c.Record, c.Stream, describeHoles(clip.Holes()))
+		return fmt.Errorf("%s has no recording of %s%s", c.Record, c.Stream, holes)
 	case clip.Empty():
-		return fmt.Errorf("nothing was recorded between --from and --to; the recording ends at %s%s", whole.End().Format(time.RFC3339), describeHoles(clip.Holes()))
+		return fmt.Errorf("nothing was recorded between --from and --to; the recording ends at %s%s", whole.End().Format(time.RFC3339), holes)
 	case clip.Has(hls.Opus) && !clip.Has(audio):
 		return errors.New("the recording has no AAC, because its packager had no ffmpeg that made any: leave out --audio")
 	}
@@ -52,7 +53,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if err := cmp.Or(clip.Export(ctx, file, audio), file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(c.File))
 	}
-	result := fmt.Sprintf("Wrote %v of %s to %s%s\n", clip.Length().Round(time.Second), c.Stream, c.File, describeHoles(clip.Holes()))
+	result := fmt.Sprintf("Wrote %v of %s to %s%s\n", clip.Length().Round(time.Second), c.Stream, c.File, holes)
 	// This is no error: some AAC goes with each sender's end, and each restart of the packager.
 	if lacks := clip.MissingAAC(); audio == hls.AAC && lacks >= time.Second {
 		result += fmt.Sprintf("The AAC lacks %v of the audio, which silence replaces. Leave out --audio for all of it\n", lacks.Round(time.Second))
@@ -66,6 +67,8 @@ func describeHoles(holes []recording.Hole) (text string) {
 	for _, h := range holes {
 		if from := h.From.Format(time.RFC3339); h.To.IsZero() {
 			text += fmt.Sprintf("\nFrames may be missing after %s: %s", from, h.Cause)
+		} else if h.To.Equal(h.From) {
+			text += fmt.Sprintf("\nA frame is missing at %s: %s", from, h.Cause)
 		} else {
 			text += fmt.Sprintf("\nFrames are missing for %v from %s: %s", h.To.Sub(h.From).Round(10*time.Millisecond), from, h.Cause)
 		}

@@ -26,6 +26,8 @@ const (
 	recordedPrefix = "recorded-"
 	// recorder is the parameter by which the index ties a player to one packager's recording. Each packager numbers the segments that it has.
 	recorder = "recorder"
+	// stills is the parameter by which the index says whether a replay fills the pauses of its video with stills, or with gaps if it is 0.
+	stills = "stills"
 	// maxDiskRequests bounds the requests that wait for the disk, so that one which hangs leaves room for the live viewers.
 	maxDiskRequests = 256
 )
@@ -136,7 +138,7 @@ func (p *Packager) recordedIndex(ctx context.Context, request frontdoor.Playlist
 		return nil, err
 	}
 	offers, err := fromDisk(p.archive, request.Stream.String()+"?"+keep(request.Query, "from", "to").Encode(), c.Offers)
-	query := keep(request.Query, "token", "from", "to")
+	query := keep(request.Query, "token", "from", "to", stills)
 	query.Set(recorder, p.config.Name)
 	query.Set(signingKey, p.keys.currentName())
 	return hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
@@ -151,7 +153,10 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 		return nil, err
 	}
 	// Listing a recording of days takes the processor a while, so the viewers who ask meanwhile share the result.
-	key := fmt.Sprintf("%p %v %v %s", c.whole, c.ended, rendition, keep(request.Query, "from", "to", signingKey).Encode())
+	key := fmt.Sprintf("%p %v %v %s", c.whole, c.ended, rendition, keep(request.Query, "from", "to", stills, signingKey).Encode())
+	if request.Query.Get(stills) == "0" {
+		c.Recording = c.WithoutStills()
+	}
 	return fromDisk(p.archive, key, func() ([]byte, error) {
 		return c.Playlist(rendition, c.ended, p.config.RecordFor > 0).Text(p.addresses(request)), nil
 	})

@@ -197,3 +197,33 @@ func TestAACThatAnEncoderSkipsIsAHoleOnlyWhereTheSenderHadAudio(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayHasStillsOnlyForBrowsersAndForPlayersThatAsk(t *testing.T) {
+	log, id, dir := slog.New(slog.DiscardHandler), media.StreamID{Broadcast: "cup", Stream: "game"}, t.TempDir()
+	p := &Packager{tree: fedTree{}, streams: map[media.StreamID]*stream{}, keys: keys{ring: testkit.Must(secret.Parse(secret.Generate()))}, archive: newArchive(dir, log)}
+	p.config.Name, p.recorder = "p1", testkit.Must(recording.Open(dir, log))
+	const start = 1_800_000_000 * media.Second
+	sender := hlstest.Sender{Publication: media.Publication{Name: 1}, FrameRate: 5, Group: time.Second, Height: 90}
+	for _, frame := range sender.Frames(start, start+20*media.Second) {
+		if frame.Track == media.Audio || frame.Position < start+5*media.Second {
+			p.add(id, frame, hls.Time(frame.Position))
+		}
+	}
+	p.end(id, true)
+	p.recorder.Close()
+	for _, player := range []struct {
+		agent, query string
+		stills       bool
+	}{{"Lavf/62.3.100", "", false}, {"Mozilla/5.0 (X11; Linux x86_64)", "", true}, {"a cache", "&stills=1", true}} {
+		get := func(address string) string {
+			w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/"+address, nil)
+			r.Header.Set("User-Agent", player.agent)
+			testkit.Must(0, p.ServePlaylist(w, r, frontdoor.PlaylistRequest{Stream: id, Name: r.URL.Path[1:], Query: r.URL.Query()}))
+			return w.Body.String()
+		}
+		text := get(regexp.MustCompile(`recorded-video0.*`).FindString(get("recording.m3u8?recorder=p1" + player.query)))
+		if strings.Contains(text, "/still-") != player.stills || strings.Contains(text, "#EXT-X-GAP") == player.stills {
+			t.Errorf("%+v gets\n%s", player, text)
+		}
+	}
+}

@@ -64,7 +64,7 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 			http.Redirect(w, r, address, http.StatusFound)
 			return nil
 		}
-		text, err = p.recordedIndex(ctx, withDefaultAudio(w, r, request))
+		text, err = p.recordedIndex(ctx, withDefaultStills(w, r, withDefaultAudio(w, r, request)))
 	case known && recorded:
 		text, err = p.recordedPlaylist(request, rendition)
 	case known && request.Query.Has(with):
@@ -89,6 +89,15 @@ func withDefaultAudio(w http.ResponseWriter, r *http.Request, request frontdoor.
 	w.Header().Add("Vary", "Sec-Fetch-Dest")
 	if !request.Query.Has("audio") && isBrowsersPlayer(r) {
 		request.Query.Set("audio", hls.AAC.String())
+	}
+	return request
+}
+
+// withDefaultStills has an index offer stills only to browsers, which leave out the pictures that take no time. Other players would show those again.
+func withDefaultStills(w http.ResponseWriter, r *http.Request, request frontdoor.PlaylistRequest) frontdoor.PlaylistRequest {
+	w.Header().Add("Vary", "User-Agent")
+	if !request.Query.Has(stills) && !strings.HasPrefix(r.UserAgent(), "Mozilla/") {
+		request.Query.Set(stills, "0")
 	}
 	return request
 }

@@ -126,12 +126,12 @@ func between(segments []stored, start, end media.Position) []stored {
 }
 
 // clipListing cuts a rendition's replay, and returns how many entries it has left out at the start.
-// The top layer's entries set the limits. They are final, so the clip only grows too.
+// The top layer's entries set the limits. They are final, so the clip only grows too. They include the expired ones, so retention does not move its start.
 func (r *Recording) clipListing(all []listed, rendition hls.Rendition, ended bool) (entries []listed, skipped int) {
 	if r.from.IsZero() && r.to.IsZero() {
 		return all, 0
 	}
-	leading := r.listing(media.MaxLayers-1, ended)
+	leading := r.fullListing(media.MaxLayers-1, ended)
 	first := slices.IndexFunc(leading, func(e listed) bool { return hls.Time(e.end - e.ahead).After(r.from) })
 	if first < 0 {
 		return nil, 0
@@ -152,11 +152,14 @@ func (r *Recording) clipListing(all []listed, rendition hls.Rendition, ended boo
 	}); beyond >= 0 && !r.to.IsZero() {
 		all = all[:beyond]
 	}
+	beginsSpan := first == 0 || leading[first-1].span != start.span // all renditions begin together there
 	skipped = slices.IndexFunc(all, func(e listed) bool {
-		return e.span > start.span || e.span == start.span && e.end > start.start+maxAudioPacket
+		return e.span > start.span || e.span == start.span && (beginsSpan || e.end > start.start+maxAudioPacket)
 	})
 	if skipped < 0 {
 		return nil, 0
+	} else if beginsSpan {
+		return all[skipped:], skipped
 	}
 	entries = slices.Clone(all[skipped:])
 	for i := 0; i < len(entries) && entries[i].span == start.span && start.timeOf(start.start).Before(r.from.Add(time.Millisecond)); i++ {

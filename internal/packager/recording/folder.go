@@ -95,7 +95,7 @@ func (f *folder) noteVanished() error {
 		}
 	}
 	for _, s := range f.recent {
-		if !named[s.name] && s.start >= c.expiry.Takes[s.publication].Kept[s.rendition] {
+		if !named[s.name] && s.start >= c.expiry.Takes[s.publication].Kept[s.rendition] && !c.isReplaced(s) {
 			gone = append(gone, s)
 		}
 	}
@@ -112,6 +112,9 @@ func (f *folder) noteVanished() error {
 	holes := map[media.PublicationName][]hole{}
 	for _, s := range gone {
 		holes[s.publication] = append(holes[s.publication], s.asHole(causeVanished))
+		if s.publication == f.publication { // its next segment will not continue the last that is left
+			f.tracks[s.rendition].cause = causeVanished
+		}
 	}
 	for _, publication := range slices.Sorted(maps.Keys(holes)) {
 		for _, h := range merged(holes[publication]) {
@@ -121,6 +124,12 @@ func (f *folder) noteVanished() error {
 		}
 	}
 	return nil
+}
+
+// isReplaced reports whether a segment has given way to one that overlaps it, as those of another packager do.
+func (c *contents) isReplaced(s stored) bool {
+	t := c.find(s.publication)
+	return t != nil && slices.ContainsFunc(t.segments[s.rendition], func(other stored) bool { return other.start < s.end-rounding && s.start+rounding < other.end })
 }
 
 // lastTake returns the latest that has segments, or nil.

@@ -137,6 +137,10 @@ func TestAReplayOnlyGrowsAndCanBePlayedWhateverItsTracksDo(t *testing.T) {
 				}
 			}
 			whole := testkit.Must(f.reader.read())
+			for _, from := range froms {
+				plain := whole.Between(from, time.Time{}).WithoutStills()
+				requireNoRepeat(t, f, plain.Playlist(0, true, false).Entries)
+			}
 			if holes := whole.Holes(); len(holes) > 0 {
 				t.Errorf("a sender's own pauses have left the holes %v", holes)
 			}
@@ -170,6 +174,32 @@ func requirePlayable(t *testing.T, f *folder, r hls.Rendition, entries, audio []
 		for _, truth := range hlstest.Pictures(t, data) {
 			if !truth.Key && truth.Reference != last {
 				t.Fatalf("%s of %v has a picture without its reference", e.Name, r)
+			}
+			last = truth.Frame
+		}
+	}
+}
+
+// requireNoRepeat fails if a player that shows all that it decodes gets a picture twice, or one without its reference.
+func requireNoRepeat(t *testing.T, f *folder, entries []hls.Entry) {
+	t.Helper()
+	var last uint32
+	had := map[string]bool{}
+	for _, e := range entries {
+		if e.Name == "" || strings.HasSuffix(e.Name, blankName) {
+			continue
+		}
+		source := e.Name
+		if made := madeName.FindStringSubmatch(source); made != nil {
+			source = made[4]
+		}
+		if had[source] {
+			t.Fatalf("%s repeats pictures", e.Name)
+		}
+		had[source] = true
+		for _, truth := range hlstest.Pictures(t, testkit.Must(readFile(f.path, e.Name, f.reader.read))) {
+			if !truth.Key && truth.Reference != last {
+				t.Fatalf("%s has a picture without its reference", e.Name)
 			}
 			last = truth.Frame
 		}

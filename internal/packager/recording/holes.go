@@ -25,9 +25,18 @@ type hole struct {
 	Start media.Position `json:"start"`
 	End   media.Position `json:"end,omitzero"` // zero if nobody knows
 	Ahead media.Position `json:"ahead,omitzero"`
+	// Rendition names the one that lacks them. It is empty if the packager had none of the stream.
+	Rendition string `json:"rendition,omitzero"`
 }
 
-func (s stored) asHole(cause string) hole { return hole{cause, s.start, s.framesEnd(), s.ahead} }
+func (s stored) asHole(cause string) hole {
+	return hole{cause, s.start, s.framesEnd(), s.ahead, s.rendition.String()}
+}
+
+// holeAfter returns the hole between another segment of its rendition and this one.
+func (s stored) holeAfter(previous stored, cause string) hole {
+	return hole{cause, previous.end, s.start, s.ahead, s.rendition.String()}
+}
 
 // joins reports whether a later hole is a part of the same fault.
 func (h hole) joins(later hole) bool {
@@ -36,16 +45,18 @@ func (h hole) joins(later hole) bool {
 
 // appendHole adds a hole to a list, or to the last one there if they join.
 func appendHole(holes []hole, h hole) []hole {
-	if n := len(holes) - 1; n >= 0 && holes[n].joins(h) {
+	if n := len(holes) - 1; n >= 0 && holes[n].Rendition == h.Rendition && holes[n].joins(h) {
 		holes[n].Start, holes[n].End = min(holes[n].Start, h.Start), max(holes[n].End, h.End)
 		return holes
 	}
 	return append(holes, h)
 }
 
-// merged returns some holes in order, with those joined that belong together.
+// merged returns some holes in order, with those of one rendition joined that belong together.
 func merged(holes []hole) (all []hole) {
-	for _, h := range slices.SortedFunc(slices.Values(holes), func(a, b hole) int { return cmp.Or(cmp.Compare(a.Cause, b.Cause), cmp.Compare(a.Start, b.Start)) }) {
+	for _, h := range slices.SortedFunc(slices.Values(holes), func(a, b hole) int {
+		return cmp.Or(cmp.Compare(a.Cause, b.Cause), cmp.Compare(a.Rendition, b.Rendition), cmp.Compare(a.Start, b.Start))
+	}) {
 		all = appendHole(all, h)
 	}
 	slices.SortStableFunc(all, func(a, b hole) int { return cmp.Compare(a.Start, b.Start) })
@@ -64,10 +75,18 @@ type Hole struct {
 }
 
 // Holes lists those that touch the recording's time, in order.
-func (r *Recording) Holes() (all []Hole) {
+func (r *Recording) Holes() []Hole { return r.ExportedHoles(hls.AAC) }
+
+// ExportedHoles lists those of an export with the given audio. AAC is made of the Opus, and so has its holes too.
+func (r *Recording) ExportedHoles(audio hls.Rendition) (all []Hole) {
 	var holes []hole
 	for i := range r.takes {
-		holes = append(holes, r.holesOf(&r.takes[i])...)
+		for _, h := range r.holesOf(&r.takes[i]) {
+			if audio == hls.AAC || h.Rendition != hls.AAC.String() {
+				h.Rendition = ""
+				holes = append(holes, h)
+			}
+		}
 	}
 	for _, h := range merged(holes) {
 		found := Hole{From: hls.Time(h.Start - h.Ahead), Cause: h.Cause}
@@ -85,12 +104,18 @@ func (r *Recording) Holes() (all []Hole) {
 // holesOf returns a take's stored holes, and those that only its segments show.
 func (r *Recording) holesOf(t *take) (holes []hole) {
 	last, expired := t.last(), r.expiry.Takes[t.publication]
+	var measured []hole
 	for _, h := range t.holes {
+		switch {
+		case h.End != 0:
+			measured = append(measured, h)
 		// A later line says what became of an end that was in doubt.
-		resolved := h.End == 0 && (last.framesEnd() > h.Start+InFlight || slices.ContainsFunc(t.holes, func(other hole) bool { return other.Start == h.Start && other.End != 0 }))
-		if !resolved && (h.Cause != causeVanished || !r.hasFilesOf(t, h)) {
+		case last.framesEnd() <= h.Start+InFlight && !slices.ContainsFunc(t.holes, func(other hole) bool { return other.Start == h.Start && other.End != 0 }):
 			holes = append(holes, h)
 		}
+	}
+	for _, h := range merged(measured) {
+		holes = append(holes, r.unfilled(t, h)...)
 	}
 	noted := len(holes)
 	for rendition, segments := range t.segments[:hls.AAC] {
@@ -102,7 +127,7 @@ func (r *Recording) holesOf(t *take) (holes []hole) {
 				holes = append(holes, s.asHole(causeVanished))
 			}
 			if i > 0 && !s.follows(segments[i-1]) {
-				gap := hole{causeUnknown, segments[i-1].end, s.start, s.ahead}
+				gap := s.holeAfter(segments[i-1], causeUnknown)
 				isNoted := slices.ContainsFunc(holes[:noted], func(h hole) bool { return h.Start <= gap.End && gap.Start <= h.End })
 				if !isNoted && (!s.rendition.IsVideo() || !t.hasPicturesThrough(gap)) {
 					holes = append(holes, gap)
@@ -111,7 +136,7 @@ func (r *Recording) holesOf(t *take) (holes []hole) {
 		}
 	}
 	if !t.ended() && !slices.ContainsFunc(holes, func(h hole) bool { return h.End == 0 || h.End > last.framesEnd() }) {
-		holes = append(holes, hole{causeOpen, last.framesEnd(), 0, last.ahead})
+		holes = append(holes, hole{Cause: causeOpen, Start: last.framesEnd(), Ahead: last.ahead})
 	}
 	return slices.DeleteFunc(holes, func(h hole) bool { return max(h.Start, h.End) < expired.Holes })
 }
@@ -125,20 +150,4 @@ func (t *take) hasPicturesThrough(gap hole) bool {
 		}
 		return i >= 0 && own[i].end >= gap.End
 	})
-}
-
-// hasFilesOf reports whether the files for whose absence a hole was stored have come back.
-func (r *Recording) hasFilesOf(t *take, h hole) bool {
-	var start, end media.Position
-	for _, segments := range t.segments {
-		for _, s := range segments {
-			if s.start >= h.Start && s.start < h.End {
-				if r.absent[s.name] {
-					return false
-				}
-				start, end = min(cmp.Or(start, s.start), s.start), max(end, s.framesEnd())
-			}
-		}
-	}
-	return start == h.Start && end >= h.End
 }

@@ -36,7 +36,7 @@ func (f *folder) noteAbsence(a Absence) error {
 	if err := f.refresh(); err != nil {
 		return err
 	}
-	h, t := hole{hls.ErrMissed.Error(), a.From, a.To, a.Ahead}, f.contents.lastTake()
+	h, t := hole{Cause: hls.ErrMissed.Error(), Start: a.From, End: a.To, Ahead: a.Ahead}, f.contents.lastTake()
 	if a.WhileDown {
 		h.Cause = causeDown
 	}
@@ -72,6 +72,9 @@ func (f *folder) noteAbsence(a Absence) error {
 		if t != nil && last.framesEnd() > a.To+InFlight { // it is the one that came after
 			return nil
 		}
+		if err := f.noteOpenSegments(t); err != nil {
+			return err
+		}
 		return f.endTake(t)
 	}
 	return f.noteLostEnd(t, h.Cause)
@@ -93,11 +96,31 @@ func (f *folder) noteLostEnd(t *take, cause string) error {
 	if t == nil || t.ended() {
 		return nil
 	}
+	if err := f.noteOpenSegments(t); err != nil {
+		return err
+	}
 	last := t.last()
 	if slices.ContainsFunc(t.holes, func(h hole) bool { return h.End == 0 && h.Start == last.framesEnd() }) {
 		return nil
 	}
-	return f.noteMissed(t.publication, hole{cause, last.framesEnd(), 0, last.ahead})
+	return f.noteMissed(t.publication, hole{Cause: cause, Start: last.framesEnd(), Ahead: last.ahead})
+}
+
+// noteOpenSegments stores what some renditions lack before the end of a take, which may be nil, because an earlier run was killed while they had a segment open.
+func (f *folder) noteOpenSegments(t *take) error {
+	if t == nil || t.ended() || t.publication == f.publication {
+		return nil
+	}
+	end := t.last().framesEnd()
+	for _, segments := range t.segments[:hls.AAC] {
+		// Only the next frame closes a segment that is not cut short.
+		if s := lastOf(segments); s.name != "" && !hls.IsCutShort(s.name) && end-s.end > minPause {
+			if err := f.noteMissed(t.publication, hole{causeDown, s.end, end, s.ahead, s.rendition.String()}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // changePublication closes the take before the one that a segment begins or continues.
@@ -127,7 +150,7 @@ func (f *folder) noteGap(s *stored, last stored) error {
 	if last.name == "" || s.follows(last) || s.rendition == hls.AAC {
 		return nil
 	}
-	h := hole{cmp.Or(track.cause, hls.ErrMissed.Error()), last.end, s.start, s.ahead}
+	h := s.holeAfter(last, cmp.Or(track.cause, hls.ErrMissed.Error()))
 	switch {
 	case track.wrote:
 		return f.noteHole(s.publication, h) // it has been counted
@@ -181,7 +204,7 @@ func (f *folder) noteLosses(losses []loss) error {
 			return err
 		}
 		for r := range f.tracks {
-			if l.rendition != hls.AAC {
+			if l.Rendition != hls.AAC.String() {
 				f.tracks[r].cause = l.Cause
 			}
 		}

@@ -21,7 +21,11 @@ type listed struct {
 	span  int            // counts all of the recording's, from zero
 	take  *take          // that it belongs to
 	dated media.Position // the ahead by which the playlist dates it. That is the same throughout a span, so that its times run evenly
+	// expired says that retention has taken it.
+	expired bool
 }
+
+func (e listed) isExpired() bool { return e.expired }
 
 // numbering is a playlist's media and discontinuity sequence numbers.
 type numbering struct {
@@ -38,12 +42,20 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended, slides bool) hls.Pl
 	if rendition.IsVideo() && !r.hasVideo() {
 		return p
 	}
-	all := r.listing(rendition, ended)
+	all := r.fullListing(rendition, ended)
 	entries, skipped := r.clipListing(all, rendition, ended)
-	if first := r.expiry.Replay[rendition]; slides && len(entries) > 0 {
-		p.Slide(first.Entries+int64(skipped), first.Discontinuities+int64(entries[0].span-all[0].span))
-	} else if slides {
-		p.Slide(first.Entries, first.Discontinuities)
+	if r.withoutStills {
+		dropRepeats(entries)
+	}
+	numbers := r.expiry.Replay[rendition]
+	if first := slices.IndexFunc(entries, func(e listed) bool { return !e.expired }); first >= 0 {
+		left := slices.DeleteFunc(slices.Clone(all[:skipped+first]), listed.isExpired)
+		if numbers.Entries += int64(len(left)); len(left) > 0 {
+			numbers.Discontinuities += int64(entries[first].span - left[0].span)
+		}
+	}
+	if entries = slices.DeleteFunc(entries, listed.isExpired); slides {
+		p.Slide(numbers.Entries, numbers.Discontinuities)
 	}
 	p.Entries = make([]hls.Entry, len(entries))
 	for i, e := range entries {
@@ -55,8 +67,30 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended, slides bool) hls.Pl
 	return p
 }
 
+// WithoutStills returns the recording for a player that shows every picture which it decodes, as ffmpeg does.
+// A still would take that back to its group's keyframe, so the replay has gaps in place of those whose pictures it has had.
+func (r *Recording) WithoutStills() *Recording {
+	plain := *r
+	plain.withoutStills = true
+	return &plain
+}
+
+// dropRepeats turns each still into a gap if the entry before it has its pictures.
+func dropRepeats(entries []listed) {
+	for i := len(entries) - 1; i > 0; i-- {
+		if e := &entries[i]; e.made == stillKind && e.name != blankName && e.name == entries[i-1].name {
+			e.name, e.init = "", ""
+		}
+	}
+}
+
 // listing returns the entries of a rendition that are final, and have not expired.
-func (r *Recording) listing(rendition hls.Rendition, ended bool) (entries []listed) {
+func (r *Recording) listing(rendition hls.Rendition, ended bool) []listed {
+	return slices.DeleteFunc(r.fullListing(rendition, ended), listed.isExpired)
+}
+
+// fullListing also has the expired entries that the journals still name.
+func (r *Recording) fullListing(rendition hls.Rendition, ended bool) (entries []listed) {
 	number := 0
 	for i := range r.takes {
 		t := &r.takes[i]
@@ -72,9 +106,7 @@ func (r *Recording) listing(rendition hls.Rendition, ended bool) (entries []list
 				if s.isFiller() {
 					s.ahead = ahead
 				}
-				if ahead = s.ahead; s.start >= expired {
-					entries = append(entries, listed{s, number, t, p.ahead})
-				}
+				ahead, entries = s.ahead, append(entries, listed{s, number, t, p.ahead, s.start < expired})
 			}
 			number++
 		}

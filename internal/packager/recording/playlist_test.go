@@ -130,11 +130,11 @@ func TestALayerKeepsItsNumbersWhenItsOwnSegmentsHaveExpired(t *testing.T) {
 	}
 }
 
-// expireBySeconds lets 45 s of a recording expire, and fails if a number of its replay ever stands for two entries.
+// expireBySeconds lets 45 s of a recording expire, and fails if a number of its replay, or of a part of that, ever stands for two entries.
 func expireBySeconds(t *testing.T, tracks ...[]*media.Frame) {
 	t.Helper()
 	dir, recording := recorded(t, tracks...)
-	f, names := testkit.Must(openFolder(dir, game, noSync)), map[[2]int]string{}
+	f, names := testkit.Must(openFolder(dir, game, noSync)), map[[3]int]string{}
 	for r := range hls.Renditions {
 		for _, s := range recording.segments(r) {
 			testkit.Must(0, os.Chtimes(filepath.Join(f.path, s.name), time.Time{}, hls.Time(s.end)))
@@ -144,13 +144,17 @@ func expireBySeconds(t *testing.T, tracks ...[]*media.Frame) {
 		testkit.Must(0, f.expire(hls.Time(limit)))
 		whole := testkit.Must(Read(dir, game))
 		for _, r := range []hls.Rendition{0, 1, hls.Opus} {
-			for name, numbers := range numbersOf(whole.Playlist(r, true, true).Text(ownName)) {
-				number := [2]int{int(r), numbers[0]}
-				if before, known := names[number]; known && before != name {
-					t.Fatalf("in %v after %v, %s has taken the number of %s", r, (limit - noon).Duration(), name, before)
+			for i, from := range []time.Time{{}, hls.Time(afterNoon(-5)), hls.Time(afterNoon(13))} {
+				for name, numbers := range numbersOf(whole.Between(from, time.Time{}).Playlist(r, true, true).Text(ownName)) {
+					number := [3]int{int(r), i, numbers[0]}
+					entry := fmt.Sprint(name, " after ", numbers[1], " discontinuities")
+					if before, known := names[number]; known && before != entry {
+						t.Fatalf("in %v from %v after %v, %s has taken the number of %s", r, from, (limit - noon).Duration(), entry, before)
+					} else if i == 0 || !known {
+						testkit.Must(readFile(f.path, name, f.reader.read))
+					}
+					names[number] = entry
 				}
-				names[number] = name
-				testkit.Must(readFile(f.path, name, f.reader.read))
 			}
 		}
 	}

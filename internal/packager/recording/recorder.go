@@ -31,7 +31,7 @@ const (
 	logLossEvery = 10 * time.Second
 	// rememberFor is how long the recent segments of a stream that has ended stay in memory for its next sender.
 	rememberFor = time.Hour
-	// maxLosses bounds the holes of one stream that wait for the disk. Further ones lengthen the last.
+	// maxLosses bounds the holes of one stream that wait for the disk. Further ones lengthen the last of their rendition.
 	maxLosses = 100
 	// maxCauseLength keeps a hole's line within maxTornBytes.
 	maxCauseLength = 150
@@ -92,7 +92,6 @@ type job struct {
 type loss struct {
 	hole
 	publication media.PublicationName
-	rendition   hls.Rendition
 }
 
 // Lost names frames that reached the packager, and that no segment will have.
@@ -198,10 +197,10 @@ func (r *Recorder) drop(id media.StreamID, s *hls.Segment, why error) {
 }
 
 func (r *Recorder) keepLoss(id media.StreamID, lost Lost, why error) {
-	q, l := r.queueOf(id), loss{hole{causeOf(why), lost.From, lost.To, lost.Ahead}, lost.Publication, lost.Rendition}
+	q, l := r.queueOf(id), loss{hole{causeOf(why), lost.From, lost.To, lost.Ahead, lost.Rendition.String()}, lost.Publication}
 	for i := range q.losses {
 		// While a disk fails for days, the list must not grow for ever.
-		if known := &q.losses[i]; known.publication == l.publication && known.joins(l.hole) || i == maxLosses {
+		if known := &q.losses[i]; known.Rendition == l.Rendition && (known.publication == l.publication && known.joins(l.hole) || i >= maxLosses) {
 			known.Start, known.End = min(known.Start, l.Start), max(known.End, l.End)
 			return
 		}

@@ -23,6 +23,8 @@ type Recording struct {
 	expiry   expiry
 	from, to time.Time // as given to Between
 
+	withoutStills bool
+
 	whole func() []scene // of all that can be played
 	part  func() []scene // of that between from and to
 }

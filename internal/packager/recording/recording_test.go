@@ -178,6 +178,9 @@ func TestAConfirmedSegmentSurvivesAnyPowerCut(t *testing.T) {
 				d.restart(t)
 				f, next = nil, max(next+random.IntN(9)-4, 0) // it may get some segments again, or miss some
 				found := named(t, dir, truth)
+				if absent := testkit.Must(Read(dir, game)).absent; len(absent) > 0 {
+					t.Fatalf("%v are named, and are missing", absent)
+				}
 				for name, inode := range confirmed {
 					if found[name] != inode {
 						t.Fatalf("%s has been lost or overwritten", name)

@@ -139,7 +139,7 @@ export class HLSPlayback {
     // Opus is the sender's own audio, and the same at every packager.
     const audio = Hls.getMediaSource()?.isTypeSupported('audio/mp4; codecs="opus"') ? 'opus' : 'aac';
     // hls.js can stall for good if a discontinuity's audio is loaded before its video, and it needs no mark at a change of sender.
-    hls.loadSource(`${ANY_PACKAGER}${path}?audio=${audio}&continuous=1`);
+    hls.loadSource(`${ANY_PACKAGER}${path}?audio=${audio}&continuous=1${from ? '&stills=1' : ''}`);
     this.#fetchIndex = () => mirrors.fetch(`${path}?audio=${audio}&token=${encodeURIComponent(token())}`, AbortSignal.timeout(INDEX_AGAIN_MS));
     hls.attachMedia(this.#video);
   }
