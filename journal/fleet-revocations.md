@@ -95,3 +95,7 @@ With 12 processes, one voter of three missing and 71 viewers, video was back a m
 | That of the retired key | Stricter, since the removed secret now makes no ticket. It had lost another fleet's ticket, which is back, beside one for another broadcast |
 
 The schedules `revocations-lease`, `-missed-drain`, `-lone-start`, `-cold-start-of-twelve` and `-keepers-replaced` each passed 200 seeds.
+
+Real processes went through cold starts with one old disk and one missing machine, pauses, and `revoke` during rolling restarts, in fleets of three and five, one of them mixed with 0.7.1. Of about 22,000 verdicts on tokens, none contradicted any of 99 confirmed changes.
+Three machines rolled from 0.7.1 without state directories, back, and forward again, and no running door refused a good token.
+A wall clock that stepped forward by 25 hours made a healthy door say `unavailable` for 0.7 s, until its next reading.

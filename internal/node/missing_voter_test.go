@@ -36,6 +36,7 @@ func TestANewFleetThatLacksAVoterNamesItEverywhereAndServesOnceItHasRun(t *testi
 		c.log = slog.NewTextHandler(log, nil)
 		first := start(0)
 		c.log = nil
+		time.Sleep(10 * time.Second) // the log names two voters, and must then name one
 		start(1)
 		time.Sleep(10 * time.Second)
 		for place, text := range map[string]string{

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"strings"
 	"time"
-
-	"golang.org/x/time/rate"
 )
 
 // LeaseWarning tells an operator of a node that refuses tokens, or will. It is empty if all is well.
@@ -63,18 +61,19 @@ func (s *Service) StrandedByRestart() bool {
 // leaseLog writes a LeaseWarning that outlasts an ordinary start. A node that accepts no token may refuse `status` too.
 type leaseLog struct {
 	*Service
-	repeat *rate.Sometimes // nil while the log has no warning that stands
+	warnedAt time.Time // zero while the log has no warning that stands
+	named    string    // the remedy of that warning
 }
 
 func (l *leaseLog) update() {
 	switch warning := l.LeaseWarning(); {
-	case warning == "" && l.repeat != nil:
+	case warning == "" && !l.warnedAt.IsZero():
 		l.config.Log.Info("the node knows who is revoked, and accepts tokens")
-		l.repeat = nil
+		l.warnedAt = time.Time{}
 	case warning != "" && time.Since(l.started) > holdWithin && !l.Starting():
-		if l.repeat == nil {
-			l.repeat = &rate.Sometimes{Interval: complainEvery}
+		if remedy := l.remedy(l.lastPages()); remedy != l.named || time.Since(l.warnedAt) > complainEvery {
+			l.config.Log.Warn("the node cannot learn who is revoked", "effect", warning)
+			l.warnedAt, l.named = time.Now(), remedy
 		}
-		l.repeat.Do(func() { l.config.Log.Warn("the node cannot learn who is revoked", "effect", warning) })
 	}
 }
