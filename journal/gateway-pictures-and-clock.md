@@ -54,3 +54,11 @@ These are real processes with 480 pictures, a keyframe every 2 s, and AAC. Befor
 ## RTMP's chunks
 
 The library cannot return an aggregate's body, and knows no modifiers. The guard already followed every chunk header, so it now joins the chunks too, and hands the library one plain message at a time.
+
+**Review.** A model reviewer who did not write the change read the tests that it altered, and saw the new ones fail under 13 mutations of the code.
+
+- `TestPace` no longer ends a feed that stalls for 3 s and then runs 5% fast. That is a change of behaviour, not a looser check: a queue that builds up and stays, or a slow link after a stall, still ends it.
+- `TestTheOriginMustProvePicturesWhoseEndsAreInferred` went with its code. Nothing then showed that the gateway uses package `picture` at all, so `TestTheGatewayJoinsSlicesAndCountsAPictureThatLacksOne` is new.
+- "Keeps starting again" and the count of late frames assert what they did, with workloads that still cause them.
+
+The reading cannot be skipped for RTMP. A message's length does not say that no further slice follows, and in CABAC only the whole slice tells where it ends. [Small jumps parted the tracks](bugs/small-jump-parts-the-tracks.md), which is fixed.

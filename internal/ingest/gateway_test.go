@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -230,6 +231,26 @@ func TestEachStreamGetsAStandbyOnceTheFleetHasASecondOrigin(t *testing.T) {
 			w.mu.Lock()
 			w.origins = "2"
 			w.mu.Unlock()
+		}
+	})
+}
+
+func TestTheGatewayJoinsSlicesAndCountsAPictureThatLacksOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pieces []feed.Packet
+		for _, picture := range film(100, 10, func(i int) bool { return i == 0 }) {
+			cut, first, last := bytes.LastIndex(picture.Data, []byte{0, 0, 1}), picture, picture
+			first.Data, last.Data = picture.Data[:cut], picture.Data[cut:]
+			pieces = append(pieces, first, last)
+		}
+		pieces = slices.Delete(pieces, 31, 32)
+		w := newWorld(t, Config{Doors: []string{"http://door"}, MaxFeeds: 1})
+		w.call("cup/game?token=good", func(c *caller) {
+			c.tracks = []feed.Track{{Video: true, Codec: feed.H264}}
+			c.edit = func(p *feed.Packet) { *p, pieces = pieces[0], pieces[1:] }
+		}).want(t, 3*time.Second, "")
+		if want := `losses_total{priority="0",stream="cup/game"} 1`; !strings.Contains(get(w.monitor(), "/metrics").Body.String(), want+"\n") {
+			t.Errorf("the metrics lack %s", want)
 		}
 	})
 }

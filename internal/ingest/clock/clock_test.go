@@ -129,6 +129,40 @@ func TestJumpsAndStraysCostNothing(t *testing.T) {
 	}
 }
 
+// A jump that is plain to a track with short packets can be within the length of another's.
+func TestTracksStayInStepThroughAJumpOfAnySize(t *testing.T) {
+	for name, shape := range map[string]func(*sending){
+		"short packets":       func(*sending) {},
+		"5 pictures a second": func(s *sending) { s.omitted = s.track == video && s.captured%(200*ms) != 0 },
+		"slides": func(s *sending) {
+			s.omitted = s.track == video && s.captured%(3*second) != 0 && s.captured%(3*second) != 1200*ms
+		},
+		"audio as ffmpeg packs it": func(s *sending) {
+			if at := s.captured % (700 * ms); s.track == audio {
+				s.omitted, s.arrival = at != 0 && at != 340*ms, s.arrival+340*ms+at/17
+			}
+		},
+	} {
+		for seed := range testkit.Seeds[uint64](10) {
+			for by := -3 * second; by <= 3*second; by += 10 * ms {
+				delay := network(seed)
+				o := play(2*event, 2, func(s *sending) {
+					shape(s)
+					if delay(s); s.captured >= event {
+						s.stamp += by
+					}
+				})
+				last := o.packets[len(o.packets)-1]
+				for _, s := range o.packets {
+					if apart := s.out - s.captured - (last.out - last.captured); !s.passed || s.captured >= event+5*second && apart != 0 {
+						t.Fatalf("seed %d, %s, by %v: %+v is lost, or %v out of step", seed, name, by, *s, apart)
+					}
+				}
+			}
+		}
+	}
+}
+
 func TestJumpsDoNotAddUp(t *testing.T) {
 	for _, by := range []time.Duration{-1500 * ms, 400 * ms, 1500 * ms} {
 		play(5*time.Minute, 2, func(s *sending) { s.stamp += s.captured / (2 * second) * by }).wantFlawless(t, by.String(), 0, 0)

@@ -14,6 +14,17 @@ type jumps struct {
 	trails  time.Duration // how far the muxer had put the latest packet behind the other tracks
 	doubted bool          // the latest packet did not follow from the one before
 	trusted time.Duration // the place of the one before it, in that case
+
+	left, leftAt time.Duration // the offset before its latest jump, and when that was corrected
+	slips        [8]slip       // the latest first
+}
+
+// slip is a packet that was believed, although it was not quite where it was expected. A small jump looks like that
+// to a track with long packets, such as slides or a transport stream's audio, while another track can tell.
+type slip struct {
+	by          time.Duration
+	from, to    time.Duration // the arrivals of the packet before and of this one
+	step, usual time.Duration // the track's, before it
 }
 
 // begin gives a track the offset of the others if that puts its first packet near theirs, and otherwise places it on arrival.
@@ -32,7 +43,7 @@ func (c *Clock) begin(t *track, now, dts time.Duration) {
 		t.offset, t.skipped = now-other.usual-dts, other.skipped
 	}
 	t.started, t.arrived, t.dts, t.roseAt, t.place = true, now, dts, now, dts+t.offset
-	t.roseTo, t.usual, t.first = t.place, now-t.place, now-t.place
+	t.roseTo, t.usual, t.first, t.left = t.place, now-t.place, now-t.place, t.offset
 }
 
 // locate finds the place of a track's next packet.
@@ -55,17 +66,15 @@ func (c *Clock) locate(t *track, now, dts time.Duration) {
 	shared, found := c.sharedOffset(t, dts, expected)
 	switch jumped := back || leap && early; {
 	case found && !frozen && (jumped || leap && expected-stated > muxSpread):
-		c.move(t, shared)
+		c.move(t, now, shared)
 		t.place = dts + shared
 	case !jumped:
-		if t.place = stated; step > 0 {
-			t.step = step
-		}
-		t.doubted = false
+		t.believe(now, stated)
+		c.follow(t, now)
 	case !t.doubted:
 		t.place, t.doubted = expected, true
 	default:
-		c.move(t, expected-dts)
+		c.move(t, now, expected-dts)
 		t.place = expected
 	}
 	if stride != 0 {
@@ -79,9 +88,42 @@ func (c *Clock) locate(t *track, now, dts time.Duration) {
 	}
 }
 
-func (c *Clock) move(t *track, offset time.Duration) {
+// believe puts a packet at the place that it states.
+func (t *track) believe(now, place time.Duration) {
+	step, expected := place-t.place, t.step
+	if t.step > jitter { // long packets differ in length, and come one at a time
+		expected = now - t.arrived
+	}
+	if (step - expected).Abs() > jitter/2 {
+		copy(t.slips[1:], t.slips[:])
+		t.slips[0] = slip{step - expected, t.arrived, now, t.step, t.usual}
+	}
+	if t.place, t.doubted = place, false; step > 0 {
+		t.step = step
+	}
+}
+
+// follow takes a track along with another that has jumped away from their offset, if it has slipped by as much at that time.
+func (c *Clock) follow(t *track, now time.Duration) {
+	for _, other := range c.tracks {
+		by := other.offset - t.offset
+		if !other.started || other.left != t.offset || by == 0 {
+			continue
+		}
+		for _, s := range t.slips {
+			if other.leftAt >= s.from-muxSpread && other.leftAt <= s.to+muxSpread && (s.by+by).Abs() < min(by.Abs()/2, maxSkew) {
+				t.place, t.step, t.usual = t.place+by, s.step, s.usual
+				c.move(t, now, other.offset)
+				return
+			}
+		}
+	}
+}
+
+func (c *Clock) move(t *track, now, offset time.Duration) {
 	c.Corrected(t.Track, offset-t.offset)
-	t.offset, t.doubted = offset, false
+	t.left, t.leftAt, t.offset, t.doubted = t.offset, now, offset, false
+	clear(t.slips[:])
 }
 
 // expect returns the likely place of a packet whose timestamp is of no use: a step on, unless its arrival says otherwise.
