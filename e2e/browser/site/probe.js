@@ -59,13 +59,18 @@ export async function playWithStockHLS(url, config = {}) {
   const { default: Hls } = await import(`${server}/assets/vendor/hls.js`);
   stockHLS?.destroy();
   const hls = (stockHLS = new Hls(config));
-  const video = document.body.appendChild(Object.assign(document.createElement('video'), { autoplay: true }));
+  const video = document.body.appendChild(document.createElement('video'));
   stockErrors = [];
   hls.on(Hls.Events.ERROR, (_, { details, fatal, error }) => stockErrors.push(`${details}${fatal ? ' (fatal)' : ''}: ${error.message}`));
   hls.loadSource(url);
   hls.attachMedia(video);
   seen = {};
-  setInterval(() => hls === stockHLS && video.played.length > 0 && look('game', video), LOOK_MS);
+  setInterval(() => {
+    const waits = video.paused && video.played.length === 0;
+    if (hls !== stockHLS || (waits && video.readyState < video.HAVE_FUTURE_DATA)) return;
+    look('game', video);
+    if (waits && seen.game) video.play(); // only now, since a timer can miss a first picture that lasts 33 ms
+  }, LOOK_MS);
 }
 
 export function leave() {
