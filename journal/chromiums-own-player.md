@@ -30,3 +30,7 @@ The player has no `audioTracks`, so it loses nothing with the commentaries.
 
 It costs a second copy of each segment in a cache, and a segment's remuxing for each request that reaches the packager. Opus is cut at the slots' starts, so without ffmpeg a muxed segment is whole up to 2 s later than its video.
 Safari's own player keeps the separate playlists, with their parts.
+
+**Review.** A model reviewer who did not write the change read the tests that it altered. Those of the player's start now read the playlist that this player gets, and are as strict. `TestOpusIsCutWhereTheVideoIs` was an expected failure, and its successor checks every sample.
+The two expected failures about a sample at an end became one, which checks the second only once the first is mended. The muxed test passed without the silence at a segment's end, and has a case for that now.
+Safari sends no `Sec-CH-UA-Mobile`, and a test holds such a player to the ordinary playlists. [The start had more faults](bugs/native-player-fails-at-its-second-join.md).

@@ -7,26 +7,36 @@ import (
 	"net/http"
 	"net/url"
 	"strconv"
+	"strings"
+	"time"
 
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/packager/hls"
 )
 
-const noAudio = "none"
+const (
+	noAudio = "none"
+	// joined is the parameter that gives a player other addresses than an earlier one in its browser had. Chromium keeps no playlist
+	// that replaces a copy in its cache, so the player's reload would have no entity tag. Its values repeat, which bounds a CDN's copies.
+	joined, joinedValues = "joined", 60
+)
 
 // audioNames are the values of the parameter with.
 var audioNames = map[string]hls.Rendition{hls.Opus.String(): hls.Opus, hls.AAC.String(): hls.AAC, noAudio: hls.NoAudio}
 
 // muxedShifts returns the parameters of the muxed playlists for some layers, which are followed by their audio if there is any.
 func muxedShifts(ctx context.Context, s *stream, offers []hls.Offer) url.Values {
-	layer, shifts := offers[0].Rendition, url.Values{with: {noAudio}}
+	layer, shifts := offers[0].Rendition, url.Values{with: {noAudio}, joined: {strconv.FormatInt(time.Now().Unix()%joinedValues, 10)}}
 	if last := offers[len(offers)-1].Rendition; layer.IsVideo() && !last.IsVideo() {
 		shifts.Set(with, last.String())
 	}
-	audio, longGroups := audioNames[shifts.Get(with)], false
+	audio, longGroups, newest := audioNames[shifts.Get(with)], false, int64(0)
+	s.read(func(state *hls.Stream) {
+		longGroups, newest = state.HasLongGroups(layer), state.NewestMuxed(layer, audio)
+	})
 	// It matters then which segment the player's first playlist ends with, so its request is given the whole time until the next.
-	if s.read(func(state *hls.Stream) { longGroups = state.HasLongGroups(layer) }); longGroups {
-		awaitSegment(ctx, s, layer, audio, newestMuxed(s, layer, audio))
+	if longGroups {
+		s.await(ctx, func(state *hls.Stream) bool { return state.NewestMuxed(layer, audio) != newest })
 	}
 	s.read(func(state *hls.Stream) {
 		segments := state.BehindForKeyframe(layer, audio)
@@ -40,39 +50,19 @@ func muxedShifts(ctx context.Context, s *stream, offers []hls.Offer) url.Values 
 	return shifts
 }
 
-// muxedPlaylist holds a request for the very playlist that the browser has, until there is a newer one.
+// muxedPlaylist holds a reload until there is a segment that the browser's copy lacks, or for as long as a request may wait.
 //
 // Chromium's own player takes the time before it plays for a pause. If it has fetched all its segments by then, it reloads
 // the playlist once, and gives up unless that has a new one. Only the entity tag tells that reload from a first request.
 func (p *Packager) muxedPlaylist(ctx context.Context, w http.ResponseWriter, r *http.Request, request frontdoor.PlaylistRequest, layer hls.Rendition) ([]byte, error) {
-	s, err := p.liveStream(request.Stream)
+	var had int64
+	_, _ = fmt.Sscanf(strings.TrimPrefix(r.Header.Get("If-None-Match"), "W/"), `"%d-`, &had) // a first request has had none
+	playlist, err := p.livePlaylist(ctx, request, layer, had)
 	if err != nil {
 		return nil, err
 	}
-	audio := audioNames[request.Query.Get(with)] // livePlaylist refuses any other name
-	newest := newestMuxed(s, layer, audio)
-	text, err := p.livePlaylist(ctx, request, layer)
-	if err == nil && entityTag(text) == r.Header.Get("If-None-Match") {
-		awaitSegment(ctx, s, layer, audio, newest)
-		text, err = p.livePlaylist(ctx, request, layer)
-	}
-	if err == nil {
-		w.Header().Set("ETag", entityTag(text))
-		r.Header.Del("Range") // which is that of the copy that the browser has
-	}
-	return text, err
-}
-
-func entityTag(text []byte) string { return fmt.Sprintf(`"%.8x"`, sha256.Sum256(text)) }
-
-func newestMuxed(s *stream, layer, audio hls.Rendition) (newest int64) {
-	s.read(func(state *hls.Stream) { newest = state.NewestMuxed(layer, audio) })
-	return newest
-}
-
-// awaitSegment waits until a muxed playlist has another newest segment, or that is overdue.
-func awaitSegment(ctx context.Context, s *stream, layer, audio hls.Rendition, had int64) {
-	due, cancel := context.WithTimeout(ctx, hls.MaxSegmentLength.Duration())
-	defer cancel()
-	s.await(due, func(state *hls.Stream) bool { return state.NewestMuxed(layer, audio) != had })
+	text := playlist.Text(p.addresses(request))
+	w.Header().Set("ETag", fmt.Sprintf(`"%d-%.8x"`, playlist.Newest(), sha256.Sum256(text)))
+	r.Header.Del("Range") // which is that of the copy that the browser has
+	return text, nil
 }

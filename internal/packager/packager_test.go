@@ -67,14 +67,14 @@ func (fedTree) Fetch([]media.StreamID, func(media.StreamID) bool) {}
 // joinLive returns the playlist that a player gets at some age of a stream whose keyframes are 10 s apart, and whose timeline is a minute ahead.
 func joinLive(t *testing.T, began time.Time, age time.Duration, query string, header http.Header) (playlist hlstest.Playlist) {
 	t.Helper()
-	watchLive(t, began, age, header, func(get func(string) *httptest.ResponseRecorder) {
+	watchLive(t, began, age, 0, header, func(get func(string) *httptest.ResponseRecorder) {
 		playlist = hlstest.Parse(get(regexp.MustCompile(`video0.*`).FindString(get("index.m3u8" + query).Body.String())).Body.String())
 	})
 	return playlist
 }
 
-// watchLive runs a player from some age of that stream on.
-func watchLive(t *testing.T, began time.Time, age time.Duration, header http.Header, player func(get func(address string) *httptest.ResponseRecorder)) {
+// watchLive runs a player from some age of that stream on. Its sender pauses for a time once the player has had its index.
+func watchLive(t *testing.T, began time.Time, age, pause time.Duration, header http.Header, player func(get func(address string) *httptest.ResponseRecorder)) {
 	t.Helper()
 	p := &Packager{tree: fedTree{}, streams: map[media.StreamID]*stream{}, keys: keys{ring: testkit.Must(secret.Parse(secret.Generate()))}}
 	id, start := media.StreamID{Broadcast: "cup", Stream: "game"}, media.Position(began.Unix()+60)*media.Second
@@ -94,7 +94,9 @@ func watchLive(t *testing.T, began time.Time, age time.Duration, header http.Hea
 		for _, frame := range sender.Frames(start, start+media.Ticks(age+2*maxWait)) {
 			elapsed := (frame.Position - start).Duration()
 			time.Sleep(time.Until(sentFrom.Add(elapsed)))
-			p.add(id, frame, began.Add(elapsed))
+			if paused := elapsed - age - firstSegmentTakes; paused < 0 || paused >= pause {
+				p.add(id, frame, began.Add(elapsed))
+			}
 		}
 	})
 }
@@ -155,7 +157,7 @@ func TestAudioOfWhichFFmpegMakesNoAACCountsAsLost(t *testing.T) {
 
 func TestAReloadOfTheMuxedPlaylistThatABrowserHasWaitsForANewerOne(t *testing.T) {
 	header := http.Header{"Sec-Fetch-Dest": {"video"}, "Sec-Ch-Ua-Mobile": {"?0"}}
-	watchLive(t, time.Unix(1_800_000_000, 0), 9*time.Second, header, func(get func(string) *httptest.ResponseRecorder) {
+	watchLive(t, time.Unix(1_800_000_000, 0), 9*time.Second, 0, header, func(get func(string) *httptest.ResponseRecorder) {
 		address := regexp.MustCompile(`video0.*`).FindString(get("index.m3u8").Body.String())
 		began, first := time.Now(), get(address)
 		if get(address); time.Since(began) > 0 {
@@ -166,6 +168,37 @@ func TestAReloadOfTheMuxedPlaylistThatABrowserHasWaitsForANewerOne(t *testing.T)
 		had, got := hlstest.Parse(first.Body.String()).Segments, hlstest.Parse(get(address).Body.String()).Segments
 		if len(got) != len(had)+1 {
 			t.Errorf("a reload has brought %d segments after %d", len(got), len(had))
+		}
+	})
+}
+
+// The browser's copy may be another packager's, whose AAC has other names, and a proxy that compresses it weakens its tag.
+func TestAReloadOfTheMuxedPlaylistWaitsThroughAPauseOfTheSender(t *testing.T) {
+	for _, retag := range []*strings.Replacer{strings.NewReplacer(), strings.NewReplacer("-", "-other")} {
+		for _, weak := range []string{"", "W/"} {
+			header := http.Header{"Sec-Fetch-Dest": {"video"}, "Sec-Ch-Ua-Mobile": {"?0"}}
+			watchLive(t, time.Unix(1_800_000_000, 0), 9*time.Second, 7*time.Second, header, func(get func(string) *httptest.ResponseRecorder) {
+				pause := time.After(firstSegmentTakes)
+				address := regexp.MustCompile(`video0.*`).FindString(get("index.m3u8").Body.String())
+				<-pause
+				first := get(address)
+				header.Set("If-None-Match", weak+retag.Replace(first.Header().Get("ETag")))
+				had, got := hlstest.Parse(first.Body.String()).Segments, hlstest.Parse(get(address).Body.String()).Segments
+				if len(got) == 0 || got[len(got)-1].Number <= had[len(had)-1].Number {
+					t.Errorf("a reload with the tag %s has brought no new segment", header.Get("If-None-Match"))
+				}
+			})
+		}
+	}
+}
+
+func TestChromiumsOwnPlayerGetsAnotherAddressAtItsNextJoin(t *testing.T) {
+	header := http.Header{"Sec-Fetch-Dest": {"video"}, "Sec-Ch-Ua-Mobile": {"?0"}}
+	watchLive(t, time.Unix(1_800_000_000, 0), 7*time.Second, 0, header, func(get func(string) *httptest.ResponseRecorder) {
+		first := get("index.m3u8").Body.String()
+		time.Sleep(time.Second)
+		if address := regexp.MustCompile(`video0.*`); address.FindString(get("index.m3u8").Body.String()) == address.FindString(first) {
+			t.Error("its browser may have a copy of that playlist, and would then keep no other")
 		}
 	})
 }

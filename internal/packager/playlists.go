@@ -71,7 +71,11 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 		text, err = p.muxedPlaylist(ctx, w, r, request, rendition)
 		caching = cacheMuxed
 	case known:
-		if text, err = p.livePlaylist(ctx, request, rendition); request.Query.Has("_HLS_msn") {
+		var playlist *hls.Playlist
+		if playlist, err = p.livePlaylist(ctx, request, rendition, 0); err == nil {
+			text = playlist.Text(p.addresses(request))
+		}
+		if request.Query.Has("_HLS_msn") {
 			caching = cacheBlocking
 		}
 	default:
@@ -216,7 +220,8 @@ func keep(query url.Values, names ...string) url.Values {
 	return kept
 }
 
-func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistRequest, rendition hls.Rendition) ([]byte, error) {
+// livePlaylist waits for what the request asks for. While it has time, it also waits for the playlist to go beyond the number that the player has had.
+func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistRequest, rendition hls.Rendition, had int64) (*hls.Playlist, error) {
 	target, err := readTarget(request.Query)
 	if err != nil {
 		return nil, err
@@ -259,8 +264,8 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 		} else if view := state.Muxed(rendition, id, audio); view.Playable() {
 			playlist = view.Playlist(now, segmentsBehind)
 		}
-		return playlist.Entries != nil
-	}) {
+		return playlist.Entries != nil && (playlist.Ended || playlist.Newest() > had)
+	}) && playlist.Entries == nil {
 		return nil, errNothingNew
 	}
 	if progress == hls.Foreign {
@@ -279,7 +284,7 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 		playlist.HoldLastPictures()
 	}
 	playlist.SetBack(media.Position(secondsAhead) * media.Second)
-	return playlist.Text(p.addresses(request)), nil
+	return &playlist, nil
 }
 
 // readTarget reads the parameters of a blocking reload.

@@ -20,10 +20,9 @@ Taking every gap or last segment for a break made slides wait 8 s, and left no k
 
 ## What remains
 
-A join during a sender's pause of 6 s still fails, and so does one just after a pause of the video alone. Waiting for those too is what held slides back.
+A join during a sender's pause now [waits up to 8 s](native-player-fails-at-its-second-join.md) for a segment. It still fails in a longer pause or through a cache, and so does one just after a pause of the video alone. Waiting for those too is what held slides back.
 
 `TestABrowsersOwnPlayerBeginsAfterAPauseOfTheVideoAlone` in `internal/packager/hls` is expected to fail. It shows a gap among the player's first three segments.
-A join during the pause has no such test, since we do not know what in its playlist the player fails on. Only the real browser shows it.
 
 ## The cost
 

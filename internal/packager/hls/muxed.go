@@ -32,11 +32,17 @@ func (s *Stream) Muxed(layer Rendition, lineage string, audio Rendition) Muxed {
 
 func (s *Stream) muxed(video window, audio Rendition) Muxed {
 	m := Muxed{stream: s, video: video}
-	if audio == NoAudio || len(s.tracks[audio].window) == 0 {
+	if audio == NoAudio {
 		return m
 	}
-	m.audio = s.tracks[audio].window
-	for s.Live() && len(m.video) > 1 && m.video[len(m.video)-2].End > m.audio.last().Start {
+	if m.audio = s.tracks[audio].window; len(m.audio) == 0 { // a player that has had audio fails on segments without it
+		return Muxed{stream: s}
+	}
+	audioEnd := m.audio.last().Start
+	if m.audio.last().Data != nil {
+		audioEnd = m.audio.last().End
+	}
+	for s.Live() && len(m.video) > 1 && m.video[len(m.video)-2].End > audioEnd {
 		m.video = m.video[:len(m.video)-1]
 	}
 	for len(m.video) > 0 && m.video[0].Start < m.audio[0].Start-minPartLength {

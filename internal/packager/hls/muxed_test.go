@@ -10,6 +10,7 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/cmaf"
@@ -83,6 +84,9 @@ func TestMuxedSegmentsHaveAllTheAudioInStepAndUnbroken(t *testing.T) {
 		"a pause":              func(f *media.Frame) bool { return within(f, 10.1, 15.3) },
 		"a pause of the audio": func(f *media.Frame) bool { return f.Track == media.Audio && within(f, 8.3, 14) },
 		"a still picture":      func(f *media.Frame) bool { return f.Track != media.Audio && within(f, 9, 14) },
+		"a pause that is longer for the audio": func(f *media.Frame) bool {
+			return within(f, 10.1, 15.3) || f.Track == media.Audio && within(f, 9.9, 15.5)
+		},
 	} {
 		for _, phase := range []float64{0, 1, 1.96} {
 			p, nextAAC := newPackager(""), media.Position(0)
@@ -108,5 +112,28 @@ func TestMuxedSegmentsHaveAllTheAudioInStepAndUnbroken(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The next sender's video comes before its audio, and the audio may never come.
+func TestAMuxedPlaylistLosesNoSegmentAtAChangeOfSender(t *testing.T) {
+	p := newPackager("")
+	p.addAll(sent(1, 2*time.Second, 1, 11.5))
+	p.End(mono.Start)
+	had := p.NewestMuxed(0, Opus)
+	for _, frame := range videoOf(sent(2, 2*time.Second, 13, 23)) {
+		p.Add(frame)
+		newest := p.NewestMuxed(0, Opus)
+		if newest < had {
+			t.Fatalf("at %v it has lost %d", (frame.Position - noon).Duration(), had-newest)
+		}
+		had = newest
+	}
+}
+
+func TestAPackagerWithoutAACHasNoPlaylistThatIsMuxedWithIt(t *testing.T) {
+	p := newPackager("")
+	if p.addAll(sent(1, 2*time.Second, 0, 11)); p.Muxed(0, p.Lineage(0), AAC).Playable() {
+		t.Error("a player that comes from another packager would get segments without audio")
 	}
 }

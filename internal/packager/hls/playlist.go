@@ -44,6 +44,9 @@ type report struct {
 	newest    Target
 }
 
+// Newest returns the media sequence number of the last entry, which in a live playlist is not yet whole.
+func (p Playlist) Newest() int64 { return p.number + int64(len(p.Entries)) - 1 }
+
 // Gaps returns entries that cover a stretch of the timeline which has no media.
 func Gaps(start, end media.Position) (gaps []Entry) {
 	for ; start < end; start += targetDuration {
