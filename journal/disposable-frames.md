@@ -22,7 +22,7 @@ The mark is the seventh flag of a chunk. Release 0.7.1 skips it and passes the c
 | A frame is kept if | Because |
 |---|---|
 | A slice has `nal_ref_idc` above 0 | It is a reference |
-| Its `frame_num` is not the one that was due, or three references have yet to count up by one | A gap makes a decoder invent references. An encoder that gives every picture a number would show a gap at each drop |
+| Its `frame_num` is not the one that was due, or three references have yet to count up by one, or [the last such picture kept its number to itself](bugs/disposable-picture-takes-a-number.md) | A gap makes a decoder invent references. An encoder that gives every picture a number would show a gap at each drop |
 | It is a field | The decoder pairs it with the next |
 | It brings a parameter set that viewers lack | Later frames use that |
 | It has a unit other than slices, prefixes, filler and SEI | An end of sequence changes the decoder's state |

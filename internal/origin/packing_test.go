@@ -327,6 +327,8 @@ func FuzzOneBadPacket(f *testing.F) {
 	f.Add(uint8(4), int16(0), int32(0), true, cut([]byte{0x68, 0xcb, 0x83, 0xcb, 0x20}, []byte{0x41, 0x80})[0])
 	f.Add(uint8(4), int16(0), int32(0), false, cut([]byte{0x68, 0xcb, 0x83, 0xcb, 0x20}, []byte{0x41, 0x80})[0])
 	f.Add(uint8(1), int16(0), int32(0), true, []byte("'000\xd9 A\x050\x00\x00\x01%000"))
+	f.Add(uint8(0), int16(1), int32(29), true, []byte("'000\xd910\x00\x00\x01%"))
+	f.Add(uint8(2), int16(4), int32(9000), true, straySPS)
 	f.Fuzz(func(t *testing.T, place uint8, renumber int16, restamp int32, setsOnce bool, payload []byte) {
 		c := newCamera(t, 1, 300)
 		c.setsOnce, c.offered.Video.Feedback = setsOnce, 0

@@ -71,13 +71,16 @@ func TestTheOldPPSDoesNotReturnAfterALoss(t *testing.T) {
 // strayAt is the frame that sendAStraySPS replaces.
 const strayAt = group + 2
 
-// sendAStraySPS sends four groups. One damaged packet in them reads as another SPS, and the start of a keyframe.
+// straySPS reads as another SPS, and the start of a keyframe.
+var straySPS = []byte("'000\xd9 A\x050\x00\x00\x01%000")
+
+// sendAStraySPS sends four groups with that packet among them.
 func (c *camera) sendAStraySPS() {
 	for n := range 4 * group {
 		units, at := c.shoot()
 		payloads := cut(units...)
 		if n == strayAt {
-			payloads[0] = []byte("'000\xd9 A\x050\x00\x00\x01%000")
+			payloads[0] = straySPS
 		}
 		c.send(at, true, payloads...)
 		c.wait()
@@ -98,6 +101,48 @@ func TestAStraySPSCostsOneGroupIfSetsAreSentOnce(t *testing.T) {
 	c.sendAStraySPS()
 	c.wantOwnSets()
 	c.wantAllBut(strayAt, 2*group)
+}
+
+// A wrong sequence number makes a gap before the packet. The next picture's frame_num shows that no keyframe was in it.
+func TestAStraySPSAfterAGapCostsOneGroup(t *testing.T) {
+	for victim := group + 2; victim < 2*group-2; victim++ {
+		c := newCamera(t, 1, 300)
+		c.setsOnce, c.offered.Video.Feedback = true, 0
+		c.sender.expect(c.offered.Video)
+		for n := range 4 * group {
+			switch units, at := c.shoot(); n {
+			case victim - 1:
+				c.packets(at, true, cut(units...)...)
+			case victim:
+				c.send(at, true, straySPS)
+			default:
+				c.send(at, true, cut(units...)...)
+			}
+			c.wait()
+		}
+		c.rest()
+		c.wantOwnSets()
+		c.wantAllBut(victim-1, 2*group)
+	}
+}
+
+// The gap may have held a keyframe and its SPS, which can differ from the old one in ways that no slice shows.
+func TestTheOldSPSDoesNotReturnAfterAGapThatHeldAKeyframe(t *testing.T) {
+	c := newCamera(t, 1, 300)
+	c.setsOnce, c.offered.Video.Feedback = true, 0
+	c.sender.expect(c.offered.Video)
+	for n := range 5 * group {
+		switch units, at := c.shoot(); n {
+		case 2 * group:
+			c.packets(at, true, cut(units...)...)
+		case 2*group + 1:
+			c.send(at, true, straySPS)
+		default:
+			c.send(at, true, cut(units...)...)
+		}
+		c.wait()
+	}
+	c.wantAllBut(2*group, 5*group)
 }
 
 // sendAFalseKeyframe sends eight groups with the sets only once. One packet reads as the SPS of another size, and the start of a keyframe.

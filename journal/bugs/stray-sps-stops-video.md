@@ -22,18 +22,23 @@ Taking the new sets when only they fit was left out, because it would add one: t
 
 **Wrong guess.** Only the pictures that `Recut` refused were read at first. Those after a keyframe that is disowned later are not refused, so the video came back one group late.
 
+**Third fix.** A model tester's `-fuzz` run found an SPS with a wrong sequence number again, in 19 s. The wrong number makes a gap before the packet, and a gap ended the appeal.
+But a third SPS takes effect only at a keyframe, and the next picture's `frame_num` can rule one out, as it does after any other loss. The appeal now goes on then. A PPS can change at any picture, so its appeal still ends.
+Of 1,080 false keyframes with every small wrong number and timestamp, three still cost more than their group. They land just before a keyframe. `-fuzz` found nothing in 25,000 runs of a first form of this fix.
+
 **What remains.**
 
 | Case | Effect | Why |
 |---|---|---|
 | The pictures read with both sets, as with another quantiser or cropping, and `frame_num` does not decide | The video stops, and the session is closed after 10 s with "publish again" | No fix exists. A sender that meant the change and one that did not send the same bytes, and their pictures differ |
-| Packets are lost before a picture has decided, or the bad packet also has a wrong number | The same | The lost packets may have held a third set |
+| Packets are lost after the bad one, and before a picture has decided. Or they are lost just before it, and it has a PPS or `frame_num` leaves room for a keyframe among them | The same | The lost packets may have held a third set |
 | A stray SPS comes just before a keyframe | That keyframe's group is lost | It passes for the keyframe's own. Saving the group would mean holding its packets until it has been read twice |
 
 **Cost.** An encoder that really changes its SPS alone, in a keyframe that is damaged, and never repeats it, now loses its session. One that sent its PPS with it already did.
 
 **Tests.** `TestAStraySPSCostsOneGroupIfSetsAreSentOnce` and `TestNoPictureGoesOutWithTheSPSOfAFalseKeyframe` were seen to fail. `TestTheOldSPSDoesNotReturnAfterADamagedKeyframeThatChangedIt` holds the other history.
 Without the second fix, `TestNoPictureGoesOutWithThePPSOfADroppedFrame` and `TestNoPictureGoesOutWithTheSPSOfAFalseKeyframe` fail. `TestNoPictureGoesOutWhileItReadsWithEitherPPS` and `TestTheOldPPSDoesNotReturnAfterALoss` hold the first two rows.
-`TestAStraySPSJustBeforeAKeyframeCostsOneGroup` is expected to fail, by the third. `FuzzOneBadPacket` excuses a PPS only by the first two rows, and never an SPS. With `-fuzz` it found an SPS with a wrong number in 65 s.
+`TestAStraySPSJustBeforeAKeyframeCostsOneGroup` is expected to fail, by the third. `FuzzOneBadPacket` excuses a PPS only by the first two rows, and never an SPS. So `-fuzz` can still find an SPS of these rows.
+`TestAStraySPSAfterAGapCostsOneGroup` and the last two seeds fail without the third fix, and `TestTheOldSPSDoesNotReturnAfterAGapThatHeldAKeyframe` holds the other history.
 
 **Review.** A model reviewer who did not write the change read the changed tests. `TestAStraySPSCostsOneGroupIfSetsAreSentOnce` has its old input and final checks, and must now pass. The expected failure is a new case, which f187c207 did not test.

@@ -10,6 +10,7 @@ import (
 //   - With nal_ref_idc 0 it is not kept for reference, and marks no other picture (section 8.2.5).
 //   - If its frame_num is the one that was due, it opens no gap, for which a decoder would invent references (8.2.5.2).
 //     The next picture then has the same number, so that one sees any wrap that it would have seen (8.2.1.2 and 8.2.1.3).
+//     Some encoders give it another, and ffmpeg plays that. So the encoder must have been seen to repeat the number.
 //     Picture order of type 0 counts from reference pictures alone (8.2.1.1).
 //   - A field is no picture by itself, since the decoder pairs it with the next.
 //   - Parameter sets outlast the picture that brings them, and most SEI is meant for the viewer.

@@ -18,16 +18,17 @@ var layeredClips = flag.String("layered", "testdata/chromium-*.h264", "the Annex
 // unreferenced returns a slice with nal_ref_idc 0, whose macroblocks are all skipped.
 func unreferenced(number int) []byte { return written(0x01, "1 1 1 %08b 0 0 1 011", number) }
 
-// proven returns a recutter that has seen its encoder number four pictures properly.
+// proven returns a recutter that has seen its encoder number five pictures properly, of which one is no reference.
 func proven(t testing.TB, gapsAllowed int, interlaced bool) *Recutter {
 	r, frame := NewRecutter(handmade(gapsAllowed, interlaced)), map[bool]string{true: "0"}[interlaced]
 	units := [][]byte{written(0x65, "1 011 1 00000000 %s 1 00 1", frame)}
+	units = append(units, written(0x01, "1 1 1 00000001 %s 0 0 1 011", frame))
 	for number := 1; number <= 4; number++ {
 		units = append(units, written(0x41, "1 1 1 %08b %s 0 0 0 1 011", number, frame))
 	}
 	for _, unit := range units {
 		if frame := testkit.Must(r.Recut(sent(unit))); frame.Disposable {
-			t.Fatal("a reference picture is disposable")
+			t.Fatal("a picture is disposable before the numbering is proven")
 		}
 	}
 	return r
@@ -93,6 +94,19 @@ func TestNothingIsDisposableIfEveryPictureTakesANumber(t *testing.T) {
 			t.Fatalf("picture %d is disposable", number)
 		}
 		mustRecut(t, r, skipped(number+1))
+	}
+}
+
+// Such an encoder may also make so few of them that its references count up for a while. ffmpeg plays that stream, and
+// invents a reference wherever a picture is left out, which shifts the real ones.
+func TestNothingIsDisposableIfRarePicturesTakeANumber(t *testing.T) {
+	r := numbered(t, 1)
+	for number := 1; number < 40; number++ {
+		if number%6 != 0 {
+			mustRecut(t, r, skipped(number))
+		} else if mustRecut(t, r, sent(unreferenced(number))).Disposable {
+			t.Fatalf("picture %d is disposable", number)
+		}
 	}
 }
 

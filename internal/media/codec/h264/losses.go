@@ -104,6 +104,7 @@ func (r *Recutter) keep(units [][]byte, carried int) (number uint32, known bool)
 	key := units[leading][0]&typeMask == typeIDR
 	if !hasSequence {
 		r.adopt(units[carried:])
+		r.appeal.judgeGap(units[leading])
 	} else if key || l.stale || len(r.sets.sequences) == 0 {
 		if sequence, picture := r.adoptSequence(units); sequence && (picture || key && l.gap.missing == 0) {
 			l.stale, l.unsure, l.unbroken, l.gap = false, false, l.unbroken && l.gap.missing == 0, gap{}

@@ -12,10 +12,13 @@ type numbering struct {
 	reset    bool // that picture has memory management operation 5, which makes its number zero
 	restarts bool // the numbers have followed such a reset. Until then it may be a misreading of data that is not H.264
 	advanced bool // the latest picture has the number after that of the reference picture before it
+
+	unreferenced bool // the latest picture is no reference
+	spares       bool // the last such picture before it left its number for the next
 }
 
 // inStep reports whether the encoder is proven to number its pictures properly, and the latest has just the number that was due.
-func (n *numbering) inStep() bool { return n.run == provenAfter && n.advanced }
+func (n *numbering) inStep() bool { return n.run == provenAfter && n.spares && n.advanced }
 
 // next takes a picture's first slice, and reports whether no reference is missing before it.
 // A doubted picture must show that; others have the benefit of the doubt until the numbering is proven.
@@ -27,7 +30,10 @@ func (n *numbering) next(header byte, number uint32, set sequenceSet, doubted bo
 	step := (number - n.reference) & (1<<set.syntax.FrameNumberBits - 1)
 	follows := key || step <= 1 // a frame's second field repeats the number of its first
 	enforced := doubted || n.run == provenAfter && !set.gapsAllowed
-	n.advanced = step == 1
+	if n.advanced = step == 1; n.unreferenced && !key {
+		n.spares = n.advanced
+	}
+	n.unreferenced = !isReference
 	switch {
 	case key, !isReference, n.run == provenAfter:
 	case step == 1:
