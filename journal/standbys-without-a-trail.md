@@ -17,7 +17,7 @@ The origin accepts such a standby, and compares its keyframes with those on air 
 | Nothing, since the two were never connected together | Skips the default, as before |
 
 A sender without `priority` replaces another and does not stand by, so it keeps the default. A primary that comes back does stand by, and may be the later of the two, so it needs a trail too.
-That will surprise an operator who states only the standby's. So `status` says it beforehand.
+That will surprise an operator who states only the standby's. So `status` says it beforehand, and such a primary [is not closed](bugs/returning-primary-is-closed.md).
 
 ## The standby that connects in a loop
 
@@ -68,3 +68,12 @@ Both had the same cause, were known only from reading, and failed the first test
 
 `treesim/unstated_test.go`, `TestStatusSaysWhatATakeoverWillCostAndWhichStandbysWereClosed` and `TestALateLayerThatLeavesNoClueCannotStepBack`.
 Tests in which two encoders stood by for each other on the default now state `trail=2500ms`, and keep their limits.
+
+**Review.** A model reviewer who did not write the change accepted those tests in `treesim`, `stockStandbyTakesOver`, `e2e/encoders`, the runbook and `faults/standby-default-trail`. Each states exactly the old default, and keeps its limits, faults and seeds.
+The node's test of `status` expects the new figure, and checks more than before. But no test was left with random faults between two encoders that state nothing, so `TestRandomFaultsOfTwoEncodersThatStateNoTrail` was added.
+The reviewer also found [a false closing](bugs/same-encoder-closed-after-a-cut.md) and [a false proof](bugs/track-id-is-no-proof.md).
+
+With real processes, a closed ffmpeg sent on for 30 s before it exited, and a closed gateway ended its feed at once with the remedy. Without a loop around the encoder, the stream then has no standby.
+A GStreamer that was started again 7 s after the primary's death was on air 30.5 s after that death.
+
+Children of 1483a7da do not pass a closing on. While an origin has no other, a standby that connects again just after the primary's death gets the default, as it did in that release. One that was 7 s late went back by 104 pictures.

@@ -32,11 +32,11 @@ Skipping less needs proof that the new session's pictures are no later than the 
 Comparing decoded pictures cannot tell a repeat from a still scene, and the new origin has none of the old ones. Holding frames back before the drain would cut the freeze into two, but would skip the same pictures, and put viewers behind live.
 So P2 and f187c207's promise that a restart skips no default trail cannot both hold, and P2 is kept. Only the sender knows more, and says so with `trail=0` or `resume=`.
 
-**What does prove it.** The proof must come from the sender, but need not come from its operator. Two stock senders put a drawn id of their live source into every offer, and the door now takes it for `twins=` (`frontdoor/source.go`).
+**What does prove it.** The proof must come from the sender, but need not come from its operator. OBS puts a drawn id of its live source into every offer, and the door now takes it for `twins=` (`frontdoor/source.go`).
 
 | Sender | Sign | Used |
 |---|---|---|
-| Chromium | The ids of its tracks, which a page cannot set | Yes. A bare page that hung up and sent the same tracks again was on air in 0.15 to 0.21 s, in three tries. With new tracks it took 2.9 s |
+| Chromium | The ids of its tracks | No longer, since [two pages can have the same](track-id-is-no-proof.md). With them, a bare page that hung up and sent the same tracks again was on air in 0.15 to 0.21 s, in three tries. With new tracks it took 2.9 s |
 | OBS | Its SSRCs, which it draws once for an output, by its source | Yes. No real OBS was tried |
 | Firefox | The id of its `MediaStream` | No. A page can put other tracks into that |
 | GStreamer, Pion and other libraries | An equal SSRC or `msid` | No. Programs often set them to constants, which a second encoder shares |
@@ -48,6 +48,21 @@ Twins that follow each other now have their handshake held as senders with `trai
 `TestOnlyADrawnIDNamesASendersSource`, `TestARestartOfTheSameSourceWaitsForNoTrail` and the schedule `default-trail-obs-origin-drains` hold this.
 
 The audit's sender draws new tracks, SSRCs, timestamps and a certificate for each session, and so shows no more than a restarted ffmpeg. Its time limits still cannot be kept together with P2.
+
+**A second search for a proof found none.** Take two runs in which a restarted ffmpeg sends the same bytes at the same times. In one its source is live, and in the other it is 2.5 s late.
+Both exist for any bytes, since only what the pictures mean differs. So a rule that does not decode must skip 2.5 s in both. These ways to shorten the freeze without a proof were worked out on paper:
+
+| Way | Why it fails |
+|---|---|
+| Compare `idr_pic_id`, `frame_num` or the parameter sets | They start again with the process, and a second encoder with the same settings has them too |
+| Timecodes in the pictures | They would be a proof, but a stock ffmpeg writes none that come from its source |
+| Hold the handshake until the trail has passed, so that the first keyframe is of use | ffmpeg encodes that keyframe before it makes its offer |
+| Refuse offers until then, so that its loop brings a fresh keyframe | That refuses the only live sender, and ends one that has no loop |
+| Send the skipped frames to be decoded but not shown | H.264 has no such flag |
+| Delay the old session's last frames by the 1 s that P6 allows | The freeze is still 1.75 s and a keyframe interval, which is over 3 s for the audit's encoder that ignores requests |
+| Move the session to another origin, so that ffmpeg does not restart | ffmpeg uses one candidate for its whole session |
+
+In one run, a real ffmpeg that was started again as soon as it had exited froze the video for 2.9 s at a drain.
 
 **A standby no longer gets the default** if it is another encoder ([standbys-without-a-trail.md](../standbys-without-a-trail.md)). The tests above state 2.5 s for it.
 

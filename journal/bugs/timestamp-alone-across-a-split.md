@@ -37,3 +37,5 @@ A ticket does not overrule frames at hand that the timestamp falls between. Lett
 
 **Review.** A model reviewer who did not write the change found that the test of sides that never met now tells its edges of a voter that they have not met, as `HasStrangers` does in a real node.
 It therefore covers less. The two tests with `crossUnnoticed` cover edges that have no such sign, and one of them is the expected failure.
+
+A second one accepted the later change. The former expected failure is now a plain test with the same clock and seeds, and the new one is a narrower case that never passed.

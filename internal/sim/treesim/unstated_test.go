@@ -159,3 +159,18 @@ func TestAPrimaryWithoutATrailStaysConnectedBehindItsStandby(t *testing.T) {
 		w.requireStates(primary)
 	})
 }
+
+// Each connects again whenever it is closed. Whichever is on air, no picture may come twice, and the stream must get a sender in the end.
+func TestRandomFaultsOfTwoEncodersThatStateNoTrail(t *testing.T) {
+	eachSeed(t, 20, func(w *world) {
+		first, second := w.twoEncoders(pick(w, []encoding{stockEncoder, thin}), pairings[0], signal.Trail{})
+		both := []*sender{first, second}
+		first.stock, second.stock, second.chunks, second.dialAt = w.random.IntN(2) == 0, w.random.IntN(2) == 0, 3, 0
+		for range 1 + w.random.IntN(6) {
+			length := w.upTo(pick(w, []time.Duration{time.Second, 4 * time.Second, 8 * time.Second}))
+			w.after(w.upTo(3*faultsFor), func() { w.after(length, w.connectionFault(both, length)) })
+		}
+		w.run(3*faultsFor + 7*recovery + signal.UnknownTrail)
+		w.requireFlow(2*time.Second, 400*time.Millisecond)
+	})
+}
