@@ -6,7 +6,7 @@ State: partly fixed
 
 Found by: a model tester of new fixes
 
-**How it shows.** The machine of the only voter, or those of two of three, is lost or switched off. After 30 s no lone sender is asked, so viewers who fail over get no video from an encoder that makes keyframes only when asked. f187c207 promised that such a sender needs no voters.
+**How it shows.** The machine of the only voter, or those of two of three, is lost or switched off. No lone sender is then asked, after 30 s with one voter and at once with three, so viewers who fail over get no video from an encoder that makes keyframes only when asked. f187c207 promised that such a sender needs no voters.
 
 **Cause.** It is the cost of [keeping P3 in a split](unranked-connection-in-a-split.md). The origin cannot tell silent voters from a majority that is asking another connection of the same encoder.
 

@@ -26,7 +26,7 @@ The sender is asked while the voters that have not accepted the claim are no maj
 **Cost.** A lone sender is not asked once most voters have been silent for 30 s, or if it begins while they are. Voters whose machines refuse connections do not count as silent. A firewall that rejects passes for that only if the origin had no open connection to the voter.
 A sender with a priority that connects after a lone sender's origin has failed is not asked for up to 62 s. A roll call grows by about 18 bytes for each lone sender.
 
-**What is left.** Two connections that both lack a priority can be asked together for 30 s of a split, or throughout if each side has half of the voters. A whole fleet closes one of the two, so the manual has no such set-up.
+**What that left.** Two connections that both lack a priority could be asked together for 30 s of a split, or throughout if each side has half of the voters. A whole fleet closes one of the two, so the manual has no such set-up.
 The later one's origin sees just what it would if the first origin had died, and the sender had connected again. So one of the two origins must give up something that is promised after the loss of one machine:
 
 | Rule | What it breaks |
@@ -56,10 +56,30 @@ In 3, A gets the same messages as in 1, and B the same as in 2. So if viewers fa
 Two further rules were dropped on paper. A claim that counts for 3 s in place of 30 s would cost the successor little, but mends only splits in which one side has a majority, and stops requests at any pause of a single voter.
 Taking turns in slots that count from the encoder's last keyframe needs no word between the sides, but holds only for an encoder that answers within a slot.
 
+**That proof holds only for fewer than three voters.** It also needs P6, and not P5. Sides with one clock could take turns, each once in 4.1 s, which keeps P5's 5 s but not the 3 s of a viewer who has lost a frame.
+With three voters, A in history 1 still has a majority, so it can tell 1 from 3. All that must give way there is the asking on a minority's side, which senders with a priority already go without.
+
+| Rule for three or more voters | Other tests of `permit` that fail, beside that of asking on a minority's side |
+|---|---|
+| Lone senders take permits | Five. A successor waits 33 s for its old session's open request |
+| A claim counts for 1.5 s, which the regular roll calls renew | One. The successor of a dead origin waits for over 3 s |
+| **A claim counts for 0.7 s, and is renewed when a request is due** | None |
+
+So a request now needs most of the running voters to have accepted the claim within 0.7 s. A voter accepts a later claim 2.75 s after it last heard the earlier one, which then loses its seniority.
+Random splits showed one more hole: a voter that was copying another's lists took the aged copy of a claim for a withdrawn one.
+A successor that needs permits at first froze for up to 4.3 s, since voters told it to wait a minute and it polled at random. They now tell it when the 2.75 s end.
+
+With real processes and three voters, 11 of 25 requests came under 2 s after another before the change, and none of 13 after it.
+
+This costs a lone sender a round trip to the voters on three requests in ten, and its requests on a minority's side. A dead origin's claim bars a successor for 2.75 s in place of 1.5 s, of which a new session waits 2.05 s anyway.
+No receipt crosses a split, so the first origin's last request can still meet the other's first if its path delays it.
+
 A claim also counts at a voter that has stopped or is catching up, after 2.75 s. That voter may have forgotten a permit, which matters only if a path holds that request for longer during a split.
 Likewise, a restarted voter that can copy from no other votes after 33 s, which outlasts a claim but not a request that is held after its end.
 
-**Tests.** `permit/claim_test.go`, in which `TestTwoLoneConnectionsAreAskedInTurnAcrossASplit` is expected to fail. In `treesim`, `TestAnUnrankedConnectionIsAskedInTurnWithAHigherOneBeyondASplit`,
+**Tests.** `permit/claim_test.go`, in which `TestTwoLoneConnectionsAreAskedInTurnAcrossASplit` now passes, and its form `...OfTwoVoters` is expected to fail.
+A test that required requests on a minority's side for 24 s is now `TestAClaimPassesToTheMajorityOfASplit`, which forbids them. `TestALoneSenderIsAskedThroughTheSilenceOfAnyOneVoter` keeps its limit for the loss of one machine.
+`TestASenderThatNeedsNoPermitIsAskedWithoutAMajority` required them too, and its sender without a priority now has its own encoder, as a browser does. Neither change has had a second reader. In `treesim`, `TestAnUnrankedConnectionIsAskedInTurnWithAHigherOneBeyondASplit`,
 `TestAnOriginThatRestartsInASplitDoesNotAskBesideTheStandby` and `TestAnUnrankedConnectionIsAskedInTurnBetweenSidesThatNeverMet`.
 
 **Review.** A model reviewer who did not write the change accepted `TestALoneSenderNeedsNoMajorityAndWaitsForEachReceipt`. The old test required requests on a minority's side, which is this bug, and the checks of receipts are unchanged.

@@ -14,12 +14,18 @@ import (
 // A sender that seems to be its stream's only one takes no permit for each request. Its origin lists the stream in every
 // roll call instead, and a voter grants no permit for a stream that is listed. Once the voters that have not
 // accepted that claim are too few to make a majority, no other connection of the encoder can be asked under a permit.
+//
+// Two such connections are kept apart by a shorter lease. A request needs a majority to have accepted the claim within the last round,
+// and a voter accepts a later claim only once the earlier one has been silent for a round and a Spacing. That takes three running
+// voters. With fewer, the loss of one machine would stop all requests, so the first rule alone applies.
 
 const (
 	// ClaimLife is how long a voter's acceptance of a claim counts without being renewed. It outlasts a voter's restart.
 	ClaimLife = 30 * time.Second
 	// ClaimLapse is how long a claim bars permits after its origin was last heard.
 	ClaimLapse = ClaimLife + longestTrip + Spacing
+	// claimHandOver is how long it bars another sender without a priority.
+	claimHandOver = roundTimeout + Spacing
 )
 
 // Claims is all that one peer claims. It replaces that peer's earlier lists.
@@ -44,7 +50,10 @@ type claim struct {
 }
 
 // span is a time in which one voter lets no other connection be asked.
-type span struct{ from, until mono.Time }
+type span struct {
+	from, until mono.Time
+	votedAt     mono.Time // when the roll call that it last accepted was sent; zero if it only grants nothing to anyone
+}
 
 // claim has the peer list a holder's stream from now on.
 func (p *Peer) claim(now mono.Time, holder Holder) {
@@ -62,17 +71,30 @@ func (p *Peer) withdraw(now mono.Time, holder Holder, until mono.Time) {
 	}
 }
 
-// holds reports whether every majority has a voter that has accepted the holder's claim.
+// holds reports whether the holder may be asked now under its claim. If not, it has the claim renewed.
 func (p *Peer) holds(now mono.Time, holder Holder) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	others := p.list.Size
+	others, running, votes := p.list.Size, p.list.Size, 0
 	for _, accepted := range p.claims[holder].accepted {
-		if accepted.from <= now && now < accepted.until {
-			others--
+		if now < accepted.from || accepted.until <= now {
+			continue
+		}
+		if others--; accepted.votedAt == 0 {
+			running--
+		} else if now.Sub(accepted.votedAt) < roundTimeout {
+			votes++
 		}
 	}
-	return others < p.list.Majority()
+	if others < p.list.Majority() && (running < 3 || votes > running/2) {
+		return true
+	}
+	for to, r := range p.remotes {
+		if !r.calling && now.Sub(r.calledAt) >= TickEvery {
+			p.callRoll(now, to)
+		}
+	}
+	return false
 }
 
 // listClaims returns the list for one roll call.
@@ -102,8 +124,8 @@ func (p *Peer) noteAccepted(now, sentAt mono.Time, voter int, number uint64, rep
 			continue
 		}
 		accepted := c.accepted[voter]
-		if reply.State == Ready {
-			accepted.from = now
+		if accepted.votedAt = 0; reply.State == Ready {
+			accepted.from, accepted.votedAt = now, sentAt
 		} else if accepted.until < now { // it grants nothing now, but cannot tell of a permit that it granted just before
 			accepted.from = p.remotes[voter].idleSince.Add(roundTimeout + Spacing)
 		}
@@ -114,7 +136,7 @@ func (p *Peer) noteAccepted(now, sentAt mono.Time, voter int, number uint64, rep
 				accepted.from = max(accepted.from, now.Add(record.Bars))
 			}
 		}
-		if c.accepted[voter] = (span{accepted.from, max(accepted.until, until)}); slices.Contains(reply.Taken, streamKey(holder.Stream)) {
+		if c.accepted[voter] = (span{accepted.from, max(accepted.until, until), accepted.votedAt}); slices.Contains(reply.Taken, streamKey(holder.Stream)) {
 			delete(c.accepted, voter)
 		}
 	}
@@ -127,9 +149,14 @@ type heardClaims struct {
 	since map[uint64]mono.Time // when each of its streams was first listed
 }
 
-// silent reports whether the peer has missed a roll call. Its claims then bar no sender
-// without a priority, or one that outlived its origin would go unasked for a ClaimLapse.
+// silent reports whether the peer has missed a roll call. Its claims then bar a sender
+// without a priority only for claimHandOver, or one that outlived its origin would go unasked for a ClaimLapse.
 func (h heardClaims) silent(now mono.Time) bool { return now.Sub(h.at) >= rollCallEvery+2*TickEvery }
+
+// renewed reports whether the peer was still claiming a stream within claimHandOver. The list may be an older copy from another voter.
+func (h heardClaims) renewed(now mono.Time, key uint64) bool {
+	return h.Bars[key]-now.Sub(h.at) > ClaimLapse-claimHandOver
+}
 
 func (v *voter) keepClaims(now mono.Time, list Claims) {
 	last, since := v.claims[list.Peer], map[uint64]mono.Time{}
@@ -137,7 +164,9 @@ func (v *voter) keepClaims(now mono.Time, list Claims) {
 		return
 	}
 	for key := range list.Bars {
-		since[key] = cmp.Or(last.since[key], now)
+		if since[key] = now; last.renewed(now, key) { // otherwise another may have taken its place
+			since[key] = last.since[key]
+		}
 	}
 	v.claims[list.Peer] = heardClaims{list, now, since}
 }
@@ -146,7 +175,7 @@ func (v *voter) keepClaims(now mono.Time, list Claims) {
 func (v *voter) taken(now mono.Time, peer uint64) (keys []uint64) {
 	for _, other := range v.claims {
 		for key, since := range v.claims[peer].since {
-			if other.Bars[key] == ClaimLapse && !other.silent(now) && cmp.Or(cmp.Compare(other.since[key], since), cmp.Compare(other.Peer, peer)) < 0 {
+			if other.renewed(now, key) && cmp.Or(cmp.Compare(other.since[key], since), cmp.Compare(other.Peer, peer)) < 0 {
 				keys = append(keys, key)
 			}
 		}
@@ -158,9 +187,11 @@ func (v *voter) taken(now mono.Time, peer uint64) (keys []uint64) {
 func (v *voter) claimed(now mono.Time, holder Holder) (wait time.Duration) {
 	key := streamKey(holder.Stream)
 	for _, heard := range v.claims {
-		if bars, listed := heard.Bars[key]; listed && (!holder.Unranked || !heard.silent(now)) {
-			wait = max(wait, bars-now.Sub(heard.at))
+		bars := heard.Bars[key]
+		if holder.Unranked && heard.silent(now) {
+			bars -= ClaimLapse - claimHandOver
 		}
+		wait = max(wait, bars-now.Sub(heard.at))
 	}
 	return wait
 }

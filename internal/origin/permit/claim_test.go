@@ -56,19 +56,30 @@ func TestNoSplitsBringALoneConnectionsRequestsTogetherWithAnothers(t *testing.T)
 	})
 }
 
-func TestAClaimOutlastsAShortSplitAndThenPassesToTheMajority(t *testing.T) {
+// The majority cannot tell the split from the death of the first origin, so that one must stop. Its last request may still be on its way.
+func TestAClaimPassesToTheMajorityOfASplit(t *testing.T) {
 	eachSeed(t, 20, func(w *world) {
 		w.build(3, 0)
 		lone := w.connectAlone(w.nodes[0])
 		w.requireAsked(lone, promptly)
 		w.nodes[0].side = 1
 		other := w.connect(w.nodes[1])
-		for range 12 {
-			w.requireAsked(lone, promptly)
-		}
+		w.requireUnasked(lone, 12*Spacing)
 		w.requireAsked(other, ClaimLapse-20*time.Second)
 		w.nodes[0].side, other.due = 0, false
 		w.requireAsked(lone, promptly+callTimeout)
+	})
+}
+
+func TestALoneSenderIsAskedThroughTheSilenceOfAnyOneVoter(t *testing.T) {
+	eachSeed(t, 40, func(w *world) {
+		w.build(1+w.seed%5, 1)
+		lone := w.connectAlone(w.nodes[w.voters])
+		w.requireAsked(lone, promptly)
+		w.nodes[w.random.IntN(w.voters)].side = 1
+		for range 12 {
+			w.requireAsked(lone, promptly)
+		}
 	})
 }
 
@@ -109,17 +120,30 @@ func TestALoneSenderThatRestartsDoesNotWaitForItsOldSessionsReceipt(t *testing.T
 	})
 }
 
-func TestTwoLoneConnectionsAreAskedInTurnAcrossASplit(t *testing.T) {
-	if testkit.ExpectFailure(t, "two requests came") {
-		return
+// splitTwoLoneConnections gives the later connection to a side that cannot hear the first, and then moves the split about.
+func (w *world) splitTwoLoneConnections(voters int) {
+	w.build(voters, 0)
+	w.requireAsked(w.connectAlone(w.nodes[0]), promptly)
+	w.run(w.upTo(promptly))
+	w.nodes[0].side = 1
+	w.connectAlone(w.nodes[1])
+	w.run(ClaimLife)
+	for range 10 {
+		for _, n := range w.nodes {
+			n.side = w.random.IntN(2)
+		}
+		w.run(w.upTo(10 * time.Second))
 	}
-	eachSeed(t, 1, func(w *world) {
-		w.build(3, 0)
-		w.requireAsked(w.connectAlone(w.nodes[0]), promptly)
-		w.nodes[0].side = 1
-		w.connectAlone(w.nodes[1])
-		w.run(ClaimLife)
-	})
+}
+
+func TestTwoLoneConnectionsAreAskedInTurnAcrossASplit(t *testing.T) {
+	eachSeed(t, 200, func(w *world) { w.splitTwoLoneConnections(3 + w.random.IntN(3)) })
+}
+
+func TestTwoLoneConnectionsAreAskedInTurnAcrossASplitOfTwoVoters(t *testing.T) {
+	if !testkit.ExpectFailure(t, "two requests came") {
+		eachSeed(t, 1, func(w *world) { w.splitTwoLoneConnections(2) })
+	}
 }
 
 func TestAStoppedVoterCountsOnlyWhileItIsKnownToBeDown(t *testing.T) {

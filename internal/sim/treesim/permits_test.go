@@ -69,7 +69,7 @@ func TestASenderThatNeedsNoPermitIsAskedWithoutAMajority(t *testing.T) {
 		w.build(shape{origins: 2, edges: 2})
 		w.run(time.Second)
 		ranks := pairings[w.seed%2]
-		ranks[0].OwnEncoder, ranks[1].OwnEncoder = ranks[0].StandsBy, true
+		ranks[0].OwnEncoder, ranks[1].OwnEncoder = true, true // the door says so of a browser without a priority
 		connections := w.connect(browser, ranks[:1+w.random.IntN(2)]...)
 		for i, s := range connections {
 			s.stock, s.encoder, s.dialAt = true, new(encoder), w.now.Add(time.Duration(i)*2*time.Second)
