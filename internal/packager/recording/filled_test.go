@@ -145,3 +145,16 @@ func TestAFolderThatIsReplacedByItsBackupHasOneHoleWithOneCause(t *testing.T) {
 		r.requireHole(causeVanished, 20)
 	})
 }
+
+func TestASendersLastMomentsAreAHoleIfThePackagerWasDown(t *testing.T) {
+	if testkit.ExpectFailure(t, "the holes are") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.add(segmentsOf(1, 2*time.Second, 0, 10)...)
+		r.kill()
+		r.recorder.NoteAbsence(game, Absence{Kind: Reached, To: afterNoon(10.3), WhileDown: true})
+		r.requireHole(causeDown, 10.3)
+	})
+}
