@@ -1,4 +1,4 @@
-# Scrapes a fleet, as docs/run/runbook.md does. Paths are relative to this file.
+# Scrapes a fleet, as docs/runbook.md does. Paths are relative to this file.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

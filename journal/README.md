@@ -187,6 +187,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Tests that pass every time](steady-tests.md)
 - [Simulations that fail by chance](steady-seeds.md)
 - [Fitting the checks into 15 minutes on two cores](ci-time.md)
+- [A manual by task, held to the code and the journal](manual-layout.md)
 - [A quick run of the tests, and a full one](quick-tests.md)
 - [A session at an edge has three parts](session-parts.md)
 - [The owner, the backup and the arbiter are packages](backup-roles.md)

@@ -31,3 +31,10 @@ By addition that is **about 11.5 minutes with Go's cache warm, and 14 with it em
 The whole was not run on two cores in one piece.
 
 Where cores are a quota and not processors, the idle work would use up the quota too, and the timed tests could fail.
+
+## Every step reports, and the untimed ones run together
+
+The script stopped at its first failure, so one run of over 20 minutes showed one fault. Each step now runs whatever came before it, and the script fails at its end.
+The linters, the other platforms and the simulations run side by side, which hides about 80 s. On 32 cores of a Xeon guest a run took 1,324 s: 371 for the simulations, and 946 for the steps in real time, which still run alone.
+
+A first version ran each step as a background job. Bash has such a job ignore SIGINT, and its children would have inherited that, so the steps run in a subshell.

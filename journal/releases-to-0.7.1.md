@@ -533,7 +533,7 @@ These are relative to 0.5.0.
 - `spillway status` and the fleet page show each sender's holder and address, who is on air, and when a drain is finished. A drain first warns of what it would take off the air.
 - New alerts: a stream is off air or has lost its standby, many viewers are frozen or cannot carry the lowest layers, a node lacks a revocation.
 - [Behind a load balancer](../docs/reference/http.md#behind-a-load-balancer): `GET /readyz` on the front door, a path prefix in `--url`, and no plain doors for a client on HTTPS.
-  [A runbook](../docs/run/runbook.md) sets one up, with `deploy/haproxy.cfg` and `deploy/prometheus.yml`.
+  [A runbook](../docs/runbook.md) sets one up, with `deploy/haproxy.cfg` and `deploy/prometheus.yml`.
 - Replies leave from the address that was called, so a floating IP works. A host with a small MTU plays, and the host check names it.
   A route that refuses segmented sends no longer turns them off for other viewers.
 

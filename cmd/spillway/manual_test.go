@@ -37,7 +37,10 @@ func contentOf(path ...string) string {
 
 func TestNoCommandOfTheManualOverwritesASecret(t *testing.T) {
 	t.Parallel()
-	pages, commands := append(testkit.Must(filepath.Glob("../../docs/*/*.md")), "../../README.md"), []string(nil)
+	pages, commands := []string{"../../README.md"}, []string(nil)
+	for _, pattern := range []string{"../../docs/*.md", "../../docs/*/*.md"} {
+		pages = append(pages, testkit.Must(filepath.Glob(pattern))...)
+	}
 	for _, page := range pages {
 		commands = append(commands, regexp.MustCompile(`.*spillway secret *>.*`).FindAllString(contentOf(page), -1)...)
 	}
@@ -59,7 +62,7 @@ func TestTheRunbooksFilesOutliveASecondRehearsal(t *testing.T) {
 		t.Fatal(err)
 	}
 	const openssl = `openssl() { echo new > tls.pem; echo new > tls.pem.key; }`
-	step := strings.Trim(find(t, "run/runbook.md", "(?s)\n## 1.*?```\n"), "`\n")
+	step := strings.Trim(find(t, "runbook.md", "(?s)\n## 1.*?```\n"), "`\n")
 	_, step, _ = strings.Cut(step, "```sh")
 	kept := []string{"cluster.key", "night/cluster.key", "night/revoked.txt", "night/tls.pem", "night/tls.pem.key", "night/haproxy.cfg"}
 	typeIn(t, release, openssl, step)
@@ -77,7 +80,7 @@ func TestTheRunbooksEncoderOnlyAddsToARecording(t *testing.T) {
 	folder := t.TempDir()
 	// Like ffmpeg, this truncates the last output of its tee unless that is a pipe. The clock stands still.
 	const standIns = `date() { echo now; }; ffmpeg() { local to=${*: -1}; to=${to##*]}; if [ $to = pipe:1 ]; then echo part; else echo part > $to; fi; }`
-	typeIn(t, folder, standIns, find(t, "run/runbook.md", `(?sm)^encode\(\) \{.*?^\}`)+strings.Repeat("\nencode backup game priority=1 testsrc; wait", 2))
+	typeIn(t, folder, standIns, find(t, "runbook.md", `(?sm)^encode\(\) \{.*?^\}`)+strings.Repeat("\nencode backup game priority=1 testsrc; wait", 2))
 	if got := contentOf(folder, "backup-now.ts"); got != "part\npart\n" {
 		t.Errorf("after two starts the recording holds %q", got)
 	}
@@ -86,7 +89,7 @@ func TestTheRunbooksEncoderOnlyAddsToARecording(t *testing.T) {
 func TestTheRunbookRevokesOnALineOfItsOwn(t *testing.T) {
 	t.Parallel()
 	folder := t.TempDir()
-	typeIn(t, folder, "printf bob > revoked.txt; export SPILLWAY_REVOKED_FILE=revoked.txt", find(t, "run/runbook.md", `spillway revoke .*`))
+	typeIn(t, folder, "printf bob > revoked.txt; export SPILLWAY_REVOKED_FILE=revoked.txt", find(t, "runbook.md", `spillway revoke .*`))
 	if got := strings.Fields(contentOf(folder, "revoked.txt")); !slices.Contains(got, "bob") || !slices.Contains(got, "ann") {
 		t.Errorf("the file holds %q", got)
 	}

@@ -84,3 +84,6 @@ A test that required requests on a minority's side for 24 s is now `TestAClaimPa
 
 **Review.** A model reviewer who did not write the change accepted `TestALoneSenderNeedsNoMajorityAndWaitsForEachReceipt`. The old test required requests on a minority's side, which is this bug, and the checks of receipts are unchanged.
 `treesim` is stricter without its excuse for unranked connections. The rigs of `origin` now use `encoder=own`, so only the tests of `permit`, `treesim` and whole nodes meet claims.
+
+**Review.** A model reviewer who did not write the change read the two tests that no longer require requests on a minority's side. The old demand and P3 cannot both hold: the majority cannot tell that split from a death, so it must be free to ask.
+The first test now forbids those requests, which is a stricter check of P3 and a weaker promise of keyframes. The second no longer covers a lone sender without `encoder=own`, which `TestALoneSenderIsAskedThroughTheSilenceOfAnyOneVoter` does for the loss of one voter.

@@ -8,7 +8,7 @@ import { until } from './wait.js';
 
 /** @import { TestContext } from 'node:test' */
 
-/** Types the commands of docs/run/runbook.md into one bash. Only their loopback addresses differ, so that runs cannot meet. */
+/** Types the commands of docs/runbook.md into one bash. Only their loopback addresses differ, so that runs cannot meet. */
 export class Runbook {
   /** The first three numbers of its addresses, with their dots. */
   network = `127.${randomInt(100, 255)}.${randomInt(255)}.`;
@@ -25,7 +25,7 @@ export class Runbook {
     mkdirSync(join(this.#home, 'deploy'));
     const files = readdirSync(join(ROOT, 'deploy'), { withFileTypes: true }).filter((entry) => entry.isFile());
     for (const { name } of files) writeFileSync(join(this.#home, 'deploy', name), read('deploy', name));
-    this.#blocks = read('docs', 'run', 'runbook.md').split(/^## /m).flatMap((section) =>
+    this.#blocks = read('docs', 'runbook.md').split(/^## /m).flatMap((section) =>
       [...section.matchAll(/^```sh\n(.*?)^```/gms)].map(([, commands]) => ({ heading: section.split('\n')[0], commands })));
 
     const PATH = dirname(built('spillway')) + delimiter + process.env.PATH;
