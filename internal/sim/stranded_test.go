@@ -13,6 +13,7 @@ func init() {
 	schedules["migrate-from-an-edge-that-few-hear"] = schedule{func(w *world) { oneViewerHearsTheEdge(w, between(w, 2, 12)) }, 4}
 	schedules["only-newcomers-cannot-hear-the-edge"] = schedule{func(w *world) { oneViewerHearsTheEdge(w, 1) }, 4}
 	schedules["half-the-newcomers-cannot-hear-the-edge"] = schedule{edgeIsHeardByHalfOfItsNewcomers, 4}
+	schedules["a-newcomers-own-outage-ends-no-handshake"] = schedule{newcomersLoseTheirLinks, 6}
 	schedules["viewers-own-outages-blame-no-edge"] = schedule{outagesBlameNoEdge, 4}
 }
 
@@ -87,4 +88,18 @@ func edgeIsHeardByHalfOfItsNewcomers(w *world) {
 	}
 	time.Sleep(startWithin)
 	w.expect(w.viewers, 0, "had neither video nor an alert", func(v *watcher) bool { return !v.watchesAt(now()) && !wasAborted(v) })
+}
+
+// newcomersLoseTheirLinks has stock clients hear no edge for a few seconds after their answers. Their own checks still arrive.
+func newcomersLoseTheirLinks(w *world) {
+	w.startMigrating(3)
+	seated, outage := w.seatOn(w.edges[0], 1), between(w, 3500*time.Millisecond, 4500*time.Millisecond)
+	backAt := now() + outage
+	w.network.Dropped = func(_, to netip.AddrPort) bool {
+		return now() < backAt && w.watching[to.Addr()] && to.Addr() != seated[0].machine.Addr()
+	}
+	newcomers := w.seatStock(between(w, 1, 8), w.edges)
+	time.Sleep(outage + time.Second)
+	w.expect(newcomers, 0, "lost its session", func(v *watcher) bool { return !v.watchesAt(now()) || len(v.offers) > 1 })
+	w.viewers = seated // P4 does not hold on the others' links
 }

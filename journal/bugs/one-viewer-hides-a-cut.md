@@ -20,10 +20,12 @@ Now a handshake counts once its client has ignored the edge's checks, and so doe
 **A deadline for each handshake.** That count left two holes. The first four newcomers looked like slow ones, and each newcomer who connected cleared the count, so 6 to 17 of 48 had neither video nor an alert.
 But a handshake carries its own evidence: a client sends no DTLS until it has heard the edge. One that a backup has heard for 2 s, and that has sent no DTLS and answered no check, is now aborted whatever the others do.
 One that has heard the edge before has 4 s from its last answer, since it is more likely on a slow link; before, it had no deadline. The count only shortens that to 2 s, and still steers doors and raises the warning.
-A stock client with a round trip of over 2 s is now aborted, where it could connect before.
+That also aborted clients whose own link was slow or out, [which has been mended](own-outage-aborts-a-handshake.md).
 `only-newcomers-cannot-hear-the-edge` and `half-the-newcomers-cannot-hear-the-edge` were the expected failures. The second allowed five unserved newcomers, and now allows none.
 
 **Test.** `migrate-from-an-edge-that-few-reach` in `internal/sim` failed 10 of 10 seeds without the fix, and passes 20 with it. `migrate-no-bad-viewer` shows that a viewer's own outage still moves nobody.
 `migrate-from-an-edge-that-few-hear` has the cut in one direction. In `viewers-own-outages-blame-no-edge`, 19 of an edge's 20 viewers vanish or lose their links for 2 to 5 s: nobody migrates, the edge still gets newcomers, and no warning is left.
 
 **Review.** A model reviewer who did not write the change read the change to `newcomersMeetAnUnreachedEdge`. Its check of the warning only moved into a helper.
+
+**Review.** A model reviewer who did not write the change read the two former expected failures. They have the same faults, and now allow no unserved newcomer.

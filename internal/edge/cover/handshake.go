@@ -23,6 +23,8 @@ const (
 	bypassedAfter = 2 * time.Second
 	// One that has heard the edge before is more likely on a slow or lossy link, and has slowAfter.
 	slowAfter = 2 * bypassedAfter
+	// askBackupsBefore that deadline, the edge begins to find out whether the client hears its backups.
+	askBackupsBefore = bypassedAfter / 4
 )
 
 // holdHandshake keeps the client from connecting until finishHandshake lets it.
@@ -55,7 +57,8 @@ func (c *Cover) finishHandshake(now mono.Time, right backup.Right) bool {
 }
 
 // AbortIfBypassed has the backups abort the handshake of a stock client that reaches them, and shows no sign of hearing this edge.
-// It would otherwise wait for 15 s or more. Each handshake has a deadline of its own, whatever becomes of the others. Any goroutine may call it.
+// It would otherwise wait for 15 s or more. Each handshake has a deadline of its own, whatever becomes of the others.
+// A client that hears no backup either is left alone, since its own link is slow or out. Any goroutine may call it.
 func (c *Cover) AbortIfBypassed(now mono.Time, session *transport.Session) {
 	unheardFor, answeredAt := c.backups.HeardElsewhereFor(now), session.AnsweredAt()
 	if answeredAt != 0 {
@@ -71,10 +74,13 @@ func (c *Cover) AbortIfBypassed(now mono.Time, session *transport.Session) {
 	if (answeredAt != 0 || session.Shaking()) && !c.shared.Reach.SeemsCutOff(now) && !c.shared.Newcomers.SeemsCutOff(now) {
 		deadline = slowAfter
 	}
-	if unheardFor < deadline {
-		session.CheckInHandshake()
+	if session.CheckInHandshake(); unheardFor < deadline-askBackupsBefore {
 		return
 	}
-	c.backups.Abort()
-	session.Close()
+	session.Do(func(now mono.Time) {
+		if c.conn == nil && !c.backups.ViewerHearsNone(now) && unheardFor >= deadline {
+			c.backups.Abort()
+			session.Close()
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/backup/message"
 	"spillway.example/spillway/internal/edge/lease"
 )
 
@@ -56,6 +57,27 @@ func (c *Cover) HeardElsewhereFor(now mono.Time) time.Duration {
 		return now.Sub(mono.Time(owned.heardAt.Load()))
 	}
 	return 0
+}
+
+// ViewerHearsNone has the backups check the viewer. It reports whether they get no answer, or have got one so lately that the owner's may be on its way.
+// The checks go on while it is called.
+func (c *Cover) ViewerHearsNone(now mono.Time) bool {
+	owned, l := c.owned(), c.leases
+	if owned == nil {
+		return false
+	}
+	if l.search == nil {
+		l.search = &heirSearch{since: now}
+	}
+	lineup, best := owned.lineup.Load(), message.Declined
+	for r, i := range lineup.backups() {
+		hold := message.HoldID{Session: owned.description.Session, Number: lineup.Places[i].Hold}
+		best = max(best, l.search.ask(now, lineup, r, i, message.Proposal{Hold: hold}))
+	}
+	if best == message.Unheard {
+		l.search.unsettledAt = now
+	}
+	return now.Sub(l.search.unsettledAt) < budget.FeedbackWait
 }
 
 // Abort has the backups end the viewer's handshake once they are dismissed.
