@@ -27,6 +27,7 @@ func init() {
 	schedules["counts-when-full"] = schedule{countsWhenFull, 20}
 	schedules["layers-explained"] = schedule{layersExplained, 20}
 	schedules["counts-end-with-the-broadcast"] = schedule{countsEndWithTheBroadcast, 6}
+	schedules["counts-through-a-senders-stall"] = schedule{countsThroughASendersStall, 6}
 	schedules["counts-as-an-edge-wakes"] = schedule{countsAsAnEdgeWakes, 10}
 	schedules["status-of-a-full-link"] = schedule{statusOfAFullLink, 6}
 	schedules["line-of-a-narrowed-link"] = schedule{lineOfANarrowedLink, 6}
@@ -201,6 +202,19 @@ func countsEndWithTheBroadcast(w *world) {
 	w.expectCount("sessions", float64(figures().Sessions), float64(len(crowd)), 0)
 }
 
+// countsThroughASendersStall has a sender fall silent, and then deliver all that it has held back. No viewer is to blame for that.
+func countsThroughASendersStall(w *world) {
+	w.startMigrating(1)
+	crowd, stall := w.seatOn(w.edges[0], between(w, 1, 4)), between(w, 2*time.Second, 5*time.Second)
+	time.Sleep(3 * time.Second)
+	w.sender.machine.Hold(stall, 0)
+	time.Sleep(stall + 2*resumeWithin)
+	figures := must(w.operator(w.origins[0]).Broadcast(context.Background(), broadcast))
+	w.expectCount("viewers", float64(figures.Viewers), float64(len(crowd)), 0)
+	w.expectCount("freezes", float64(figures.Freezes), 0, 0)
+	w.viewers = nil // the promises do not hold behind such a sender
+}
+
 // countsAsAnEdgeWakes has a paused edge find the operator's question waiting, and yet to learn that its sessions have migrated.
 func countsAsAnEdgeWakes(w *world) {
 	w.startMigrating(3)
@@ -247,10 +261,11 @@ func lineOfANarrowedLink(w *world) {
 	for line := range bytes.Lines(must(os.ReadFile(log))) {
 		var s counts.Session
 		limited := must(&s, json.Unmarshal(line, &s)).LimitedSeconds[counts.ThinLink]
-		told := s.Streams[0].Why == counts.ThinLink && s.Loss > 0 && s.Freezes > 0 && limited > lasting.Seconds()/2
+		overflowed := mile.down.Counters().Overflowed // a queue may take all that was too much
+		told := s.Streams[0].Why == counts.ThinLink && (s.Loss > 0) == (overflowed > 0) && s.Freezes > 0 && limited > lasting.Seconds()/2
 		spared := s.Streams[0].Why == counts.Best && s.Loss == 0 && s.Freezes == 0 && limited == 0
 		if isPoor := strings.HasPrefix(s.Address, poor.machine.Addr().String()+":"); isPoor && !told || !isPoor && !spared {
-			w.failf("after %v on a narrow link at %v, a line says %s", lasting, poor.machine.Addr(), line)
+			w.failf("after %v on a narrow link at %v that dropped %d packets, a line says %s", lasting, poor.machine.Addr(), overflowed, line)
 		}
 		w.log.Info(string(line))
 	}

@@ -24,3 +24,7 @@ On thin, lossy links the count is three times too high. The edge probably counts
 Loss from transport-cc reports alone was zero in 10 of 30 narrowings, because an edge skips most reports of a roomy link, and the burst fell into those. The larger of that figure and the packets that NACKs name is within 30% of the truth on each of the 12 kinds of link that lose more than a few.
 
 **Test.** `line-of-a-narrowed-link` in `internal/sim`, which also holds a second viewer's line to no loss and no freeze.
+
+The estimate's excess [has been traced and removed](freezes-are-overcounted.md).
+
+**Review.** A model reviewer who did not write the change ran `line-of-a-narrowed-link` on 200 seeds. It demanded a loss even where the link's queue had dropped nothing. It now demands one exactly if the link has dropped a packet.

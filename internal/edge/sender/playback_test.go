@@ -21,6 +21,8 @@ type playback struct {
 	longest           time.Duration // gap
 	longestAt         mono.Time     // its end
 	frozen            time.Duration // behind a player's buffer
+	freezes           int           // that a browser would count
+	inFreezes         time.Duration // their length
 	settled           [media.MaxLayers]int
 	layer, switches   int
 	switchedAt        mono.Time
@@ -47,6 +49,9 @@ func (p *playback) show(now, filmedAt mono.Time, layer int, path time.Duration, 
 		stood, skipped = stood-skipped, 0
 	}
 	p.frozen += max(0, skipped+lag-p.lag)
+	if late := skipped + lag - p.lag; late >= shortestFreeze {
+		p.freezes, p.inFreezes = p.freezes+1, p.inFreezes+late
+	}
 	if layer != p.layer {
 		p.layer, p.switches, p.switchedAt = layer, p.switches+1, now
 	}

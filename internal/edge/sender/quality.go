@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media/repair"
 	"spillway.example/spillway/internal/ops/audience"
 )
@@ -17,8 +18,9 @@ const (
 
 // quality adds up a viewer's losses and freezes over its whole stay. Its shard writes it at each choice of layers.
 type quality struct {
-	lag        time.Duration // how late its player shows the picture; zero until it has caught up with its sender
-	unreported int           // packets that have left since its latest report
+	lag            time.Duration // how late its player shows the picture; zero until it has caught up with its sender
+	repairLateness time.Duration // the most of any repair that it needed, since the last choice
+	unreported     int           // packets that have left since its latest report
 
 	// Other goroutines read these.
 	packets, lost       atomic.Int64 // lost is in thousandths of a packet
@@ -44,6 +46,12 @@ func (q *quality) noteRequest(s *stream, seq uint16) {
 		s.missedUpTo = after
 		q.requested.Add(1)
 	}
+}
+
+// provenLacked reports whether a request shows that the viewer lacks a packet. One that may have crossed the packet's last repair does not.
+// The edge answers many of those too, to be safe. UnderWay is a low estimate of that time, and this needs a high one.
+func (tx *Sender) provenLacked(now mono.Time, s *stream, seq uint16) bool {
+	return !s.resent.Within(now, seq, tx.link.UnderWay()*7/4)
 }
 
 // notePlayback follows a player with some buffer through one interval. Its picture freezes for as long as the frames that it goes without

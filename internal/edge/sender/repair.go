@@ -104,9 +104,11 @@ func (tx *Sender) resendQueued(now mono.Time, s *stream, limit int) {
 
 // resend gathers a repair, if it is still of use and the viewer can afford it.
 func (tx *Sender) resend(now mono.Time, s *stream, seq uint16) {
-	f := tx.repairable(now, s, seq)
+	f, lacked := tx.repairable(now, s, seq), tx.provenLacked(now, s, seq)
 	if f == nil {
-		s.noteUnrepaired(seq)
+		if lacked {
+			s.noteUnrepaired(seq)
+		}
 		return
 	}
 	if f.Key && f.Position > s.repairedKey {
@@ -118,7 +120,9 @@ func (tx *Sender) resend(now mono.Time, s *stream, seq uint16) {
 			s.resent.Note(now, seq)
 			sent := tx.delivery(now, s, f)
 			s.drift.note(sent)
-			tx.repairs.lateness = max(tx.repairs.lateness, sent.lateness)
+			if tx.repairs.lateness = max(tx.repairs.lateness, sent.lateness); lacked {
+				tx.quality.repairLateness = max(tx.quality.repairLateness, sent.lateness)
+			}
 			tx.spend(1)
 			tx.shard.repairs.Add(1)
 		}
