@@ -38,3 +38,5 @@ The script stopped at its first failure, so one run of over 20 minutes showed on
 The linters, the other platforms and the simulations run side by side, which hides about 80 s. On 32 cores of a Xeon guest a run took 1,324 s: 371 for the simulations, and 946 for the steps in real time, which still run alone.
 
 A first version ran each step as a background job. Bash has such a job ignore SIGINT, and its children would have inherited that, so the steps run in a subshell.
+
+**Review.** A model reviewer who did not write the change compared the form of `.ci/run` that reports every failed step with that of 1483a7da. It runs the same commands with the same settings, and a failure in a step, a function or a pipeline fails the script.

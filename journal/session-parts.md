@@ -37,3 +37,7 @@ No difference shows, but runs differ by a tenth and more, so one of a few percen
 
 **Wrong guesses.** The first layout prefetched 1,080 bytes where the old had 976, since it took in the cover's cold fields and a second copy of the arrival. Both were taken out.
 A method `Beyond` on the embedded source made every test rig its own `Sided` upstream, and called itself without end.
+
+**Review.** A model reviewer who did not write the change compared every moved test with 1483a7da. The link tests have the same links and limits, and the literals in the edge's rig equal the constants that they replace.
+`TestAViewerThatLeavesWithoutHavingHeardCountsAsLost` had come to accept any number of losses, and again demands exactly one. The test of audio copies books its room in a stand-in, so the ledger's own booking now has a test.
+The jump's test is as strict. Two tests check a little less than before: the pause's test repeats the cover's rule for charging a debt, and the test for leaked frames closes the sender and not the session.

@@ -48,3 +48,6 @@ The third also showed late starts in 2 of 24 seeds, which its milder form does n
 
 The milder schedules still run their first seeds, and may fail only as before. `tight-goodbyes` and `owner-fails-between-panels` are replaced by their directed forms.
 Issues that show in a third of their seeds are now looked for in 30 or 40, and not in 10, which missed each of them once in a hundred runs.
+
+**Review.** A model reviewer who did not write the change read the directed schedules. Each expects the same failure as its search, the helpers that were split off keep their checks, and the milder schedules may fail only in the ways that they could before.
+Two things are looser. `an-edge-fails-between-panels` excuses the long gaps of viewers who have no video, and nothing now shows a false `full` in a rush. The schedules that must pass still forbid both.

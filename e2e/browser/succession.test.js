@@ -85,7 +85,7 @@ test('a publish page whose every offer is slow displaces no sender that began af
     await Promise.all([older.waitForRequest('**/whip/**'), goLive(older).click()]);
     await sleep(delayMs / 2);
     await goLive(newer).click();
-    await older.getByText('another sender has taken over').waitFor();
+    await older.getByText(/^(Replaced|Not on air): another sender has taken over/).waitFor();
     await newer.getByText('Live on').waitFor();
     await newer.getByRole('button', { name: 'Stop' }).click();
   }

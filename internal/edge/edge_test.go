@@ -121,6 +121,12 @@ func TestAViewerThatLeavesWithoutHavingHeardCountsAsLost(t *testing.T) {
 		g.await(t, 4)
 		r.roster.all()[0].session.Close()
 		testkit.Eventually(t, patience, "it is counted", func() bool { return r.reach.Unconfirmed() })
+		for lost := 1; lost <= lostInARow; lost++ {
+			if r.reach.Doubted(mono.Now()) != (lost == lostInARow) {
+				t.Fatal("it is not counted exactly once")
+			}
+			r.reach.Lose(mono.Now())
+		}
 	})
 }
 

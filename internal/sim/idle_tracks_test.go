@@ -38,6 +38,8 @@ func migrateWhileMuted(w *world) {
 
 func (w *world) chooser(v *watcher) func(choice string) {
 	client := httpClient(w.newClient(simnet.Path{Delay: time.Millisecond}))
+	// A request could otherwise cross the door's closing of an idle connection. A browser repeats such a request, but Go repeats no PATCH.
+	client.Transport.(*http.Transport).IdleConnTimeout = 10 * time.Second
 	return func(choice string) {
 		if status, reply := w.askAbout(v, client, w.frontDoors[0], http.MethodPatch, choice, http.Header{"Content-Type": {"application/json"}}); status/100 != 2 {
 			w.failf("%s got %d: %s", choice, status, reply)

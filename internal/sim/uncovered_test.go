@@ -20,7 +20,7 @@ func init() {
 	addKnownIssue("consent-lapses-at-an-interim-edge", selectedEdgeStaysAway, `no consent check was answered`)
 }
 
-// addKnownIssue adds a schedule that must fail for the reason within its first ten seeds.
+// addKnownIssue adds a schedule that must fail for the reason within its first 30 seeds.
 func addKnownIssue(name string, play func(*world), reason string) {
 	provoke(name, play, reason, 30)
 }

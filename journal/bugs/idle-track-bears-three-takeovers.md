@@ -43,3 +43,6 @@ An edge of 0.7.1 drops the counts, so a session that passes through one is taken
 Not tried: a padding packet on every idle SSRC after each takeover. It would make resting needless, but each kind of player must first be shown to take padding on an audio track.
 
 The guard for edges of 0.7.0 (redo-2) and its test have been deleted, since that release shares no fleet with this one.
+
+**Review.** A model reviewer who did not write the change agrees that `TestNoTrackRestsBesideAnEdgeThatWouldMakeItJump` tested only the deleted guard.
+`a-track-twice-wakes-as-its-edge-dies` had failed one seed in 200 with EOF on a PATCH, whose connection had been idle for about as long as a door keeps one. Its client now closes idle connections first, as the Go client does, and 200 seeds pass.

@@ -32,3 +32,6 @@ Its check is now that nobody is refused, that a newcomer who is seated at home s
 **Open.** The late start that the refusal had hidden remains: up to 6 of the 16 newcomers, in 17 of 20 seeds, where 3 to 8 were late after their refusal in every seed. A far join takes four and a half round trips, which is 2.8 s.
 A lost call to the edge makes that 3.0 to 3.7 s. Others took 5.1 to 6.3 s, and those that we read had left their session in the handshake, and said `no-connection`.
 Sending the DTLS hello with the first ICE check would save the Go client a round trip. That was not tried. `TestKnownIssues/a-far-newcomer-starts-late` replaces `a-refusal-hides-a-far-start`.
+
+**Review.** A model reviewer who did not write the change accepts the new standing failure. The old one allowed a false refusal and then any delay. The new one allows no refusal, no late start at home and none beyond 10 s.
+It is weaker in one way: a far newcomer can have neither video nor a reason at 3 s, which breaks P4. That is the open part of this bug.

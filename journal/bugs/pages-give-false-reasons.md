@@ -17,3 +17,5 @@ The fleet page's count of seven viewers where there were five is the edge's, and
 
 **Test.** "on its return from HLS ..." in `e2e/browser/fallback.test.js`, and one test each in `web/test/fallback.test.js`, `words.test.js` and `fleet.test.js`. All four fail without their fixes.
 Two waits in `succession.test.js` were for the word "Replaced" at a page that had never sent. They now wait for the reason's own text.
+
+**Review.** A model reviewer who did not write the change found the first of those waits stricter than before. The second would also have passed on a page that was still reconnecting, so it now demands one of the two final headings.
