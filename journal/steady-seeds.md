@@ -26,6 +26,7 @@ The journal's causes for the first two were wrong or partial, and both were foun
 We ended the drain once reports showed a short queue, and halved only the packets that the edge sends. In 40 seeds of a harder form of the schedule, 7 failed before and 6 after.
 The mean of the longest freezes fell from 2.46 to 2.24 s, but the worst rose from 4.0 to 4.6 s, where the cut had left the limit twice too high. That was not kept.
 Most of those failures come later, when the lowest layers take 85% of the path and all viewers skip a group.
+In 120 seeds of that form, 14 failed as it is, 22 with the packets alone, and 19 when no layer was raised for 6 s after a cut. Neither was kept.
 
 ## Searches for known issues
 
