@@ -8,6 +8,8 @@ Found by: a model tester, on earlier testers' leads
 
 After a break of 1.2 to 2.8 s between senders, one or two of five players froze for 13 to 25 s.
 
+The browser test of stock hls.js meets it if a starved machine stretches its origin's failover. One of 12 runs did, with six at once on four cores: the hole was 1.9 s.
+
 ## The cause
 
 It is only partly traced. The break leaves a hole in the player's buffer, and is listed as gaps. The frozen players load the new segments, but do not jump the hole. hls.js jumps only if it has marked every entry in the hole as dealt with, which seems to depend on a race with the loading of parts.

@@ -266,6 +266,16 @@ func TestVideoThatCatchesUpAfterAllIsBackInStep(t *testing.T) {
 	}).wantFlawless(t, "a hiccup", 2*event, jitter)
 }
 
+func TestAFeedThatHasStoodStillIsOnTimeAgain(t *testing.T) {
+	if testkit.ExpectFailure(t, "it stays 3s late") {
+		return
+	}
+	o := play(3*event, 2, func(s *sending) { s.arrival += min(s.captured/event, 1) * 3 * second })
+	if last := o.packets[len(o.packets)-1]; last.passedAt-last.out > maxSkew {
+		t.Errorf("it stays %v late", last.passedAt-last.out)
+	}
+}
+
 func TestPace(t *testing.T) {
 	// held is the delay of frames that are held up at the event, and then arrive at a multiple of real time.
 	held := func(stall time.Duration, speed float64) func(*sending) {
