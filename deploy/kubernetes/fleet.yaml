@@ -11,7 +11,11 @@ spec:
     metadata: {labels: {app: spillway, role: origin}}
     spec:
       nodeSelector: {spillway-role: origin}
-      containers: [{name: spillway, args: [node, --role=origin, --no-door]}]
+      containers:
+        - name: spillway
+          args: [node, --role=origin, --no-door]
+          # The default directory goes by the machine's name, and a claim may move to another machine.
+          env: [{name: SPILLWAY_STATE_DIR, value: /var/lib/spillway}]
   volumeClaimTemplates:
     - metadata: {name: state}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}

@@ -22,7 +22,7 @@ spec:
             - {name: SPILLWAY_ADMIN, value: "[$(SPILLWAY_ADVERTISE)]:8081"}
             - {name: SPILLWAY_SECRET_FILE, value: /etc/spillway/cluster.key}
             - {name: SPILLWAY_REVOKED_FILE, value: /etc/spillway/revoked.txt}
-            - {name: SPILLWAY_STATE_DIR, value: /var/lib/spillway}
+            - {name: XDG_CONFIG_HOME, value: /var/lib/spillway} # the default state directory is under this
           ports:
             - {name: admin, containerPort: 8081}
             - {name: gossip, containerPort: 7946}
