@@ -10,8 +10,11 @@ Found by: a model tester, with a beep and a flash every 2 s
 - The standby's origin warned `behind`, and advised a lower bitrate. When the other origin was killed 3 s or 6 s after the pause, the video froze for 3.8 and 5.1 s. Without a pause that took 0.7 to 2.2 s.
 
 **Cause.** The gateway [passes the feed on as late as it is](../gateway-pictures-and-clock.md), so each origin must judge the silence. The one that stands by takes the frames for stale until they have stayed late for 4 s.
-The audio's loss is not traced. The packager got no sign of a loss, so it happens at the origin or before. The likely place is `election.heldAudio`, which keeps 0.7 s for a sender that is off the air, while its video waits 1.5 s for the timeline's verdict.
 
-**What to try.** Keep audio for as long as the timeline may hold video. Moving the timestamps on at the gateway would end both faults, but a standing queue looks the same there, and a return from a standby could then repeat pictures.
+The origin on air holds audio and video apart until each has its verdict. The audio's came 15 ms sooner. The sender's lease had lapsed and it had a rival, so `blocksRival` in `election.Sender.forward` is what must have dropped all that audio. A longer `heldAudio` was a wrong guess, and changed nothing.
 
-**Test.** `TestAFeedThatHasStoodStillIsOnTimeAgain` in `internal/ingest/clock` is expected to fail. It shows the lateness that the origins get, and not the lost audio.
+**A patch for the audio.** In `Timeline.release`, also return if `k.audio && len(k.held) > 0 && k.held[0].waits && t.video.waiting(now)`. With it the beep after the pause was whole in both of two runs, and the package's tests pass. It has not been through the simulation, and so is not merged.
+
+Moving the timestamps on at the gateway would end both faults. But a standing queue looks the same there, and a return from a standby could then repeat pictures.
+
+**Tests.** Two are expected to fail: `TestAudioThatHasWaitedAfterAPauseDoesNotOvertakeItsVideo` in `internal/origin/timeline`, and `TestAFeedThatHasStoodStillIsOnTimeAgain` in `internal/ingest/clock`, which shows the lateness and not the failover.

@@ -8,7 +8,7 @@ Found by: a model tester, on earlier testers' leads
 
 After a break of 1.2 to 2.8 s between senders, one or two of five players froze for 13 to 25 s.
 
-The browser test of stock hls.js meets it if a starved machine stretches its origin's failover. One of 12 runs did, with six at once on four cores: the hole was 1.9 s.
+The browser test of stock hls.js can meet it. With four to six runs at once on four busy cores, 4 of 40 did. The two holes that were read were of 1.4 and 1.9 s, and both were listed as gaps.
 
 ## The cause
 
@@ -28,6 +28,8 @@ Two were tried with five players at each break, once with both codecs and once w
 A third try listed each gap's parts too, with `GAP=YES`, so that hls.js could not pass over a gap as it goes from part to part. It then met both gaps, took them for errors, and changed variant. All five players froze at the second break.
 
 So the hole itself probably has to go, with silence and a still picture in its place. That was not tried. The still would repeat a picture in a live playlist, and packagers that had different amounts of the old sender would have to agree on it.
+
+A break of under 2 s is a gap only if the old sender ended before its slot's keyframe. Its last picture could begin that slot's segment instead. That was not tried either.
 
 ## The cost
 

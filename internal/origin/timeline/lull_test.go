@@ -171,6 +171,25 @@ func TestAClockThatStoodStillIsMovedOnOnceItHasRunSteadily(t *testing.T) {
 	}
 }
 
+// While the stream has a standby, its origin drops audio that comes before the video is back.
+func TestAudioThatHasWaitedAfterAPauseDoesNotOvertakeItsVideo(t *testing.T) {
+	if testkit.ExpectFailure(t, "its audio is released while its video waits") {
+		return
+	}
+	c := newCall(t, rand.New(rand.NewPCG(1, 1)), 0, media.Audio)
+	c.run(6 * time.Second)
+	length := int(3 * time.Second / frameTime)
+	c.next, c.stood = c.next+length, 3*time.Second
+	back, pictures, packets := c.next, len(c.frames[0]), len(c.frames[media.Audio])
+	c.sends, c.makes = float64(back), func(slot media.TrackID, n int) bool { return slot == media.Audio || n > back+1 }
+	for len(c.frames[0]) == pictures {
+		if len(c.frames[media.Audio]) > packets {
+			t.Fatal("its audio is released while its video waits")
+		}
+		c.run(frameTime)
+	}
+}
+
 // Both senders count frames for their timestamps.
 func TestPausesOnAClearPathAreSkippedAtOnce(t *testing.T) {
 	for name, sender := range map[string]struct {
