@@ -88,3 +88,23 @@ The gain is small, as expected: a halved link lacks more than 30%.
 
 A synthetic frame's truth says whether it is disposable, and names its real reference. The judge keeps one reference, as the decoder does.
 A dropped disposable frame breaks no promise, but counts against the viewer's bitrate as a frame of the mean size, which is more than it was worth.
+
+**Review.** A model reviewer who did not write the change read the lab's chain and wire checks, the simulation's `follows`, the cache's watcher and `e2e/field`. For a stream without disposable frames, each is the old test.
+With them, each trusts the sender's truth and not the server's mark. A record that cb59949 wrote opened, with the same count of frames and the same verdicts.
+
+## In real clients
+
+A model tester published Chromium's simulcast with L1T2 and L1T3, with captions in every seventh frame, and the lab's sender with `disposable: 0.3`. A message was posted every 0.37 s.
+Chromium, Pion and GStreamer watched through links that narrowed, some with 1 or 2% loss, through drains and kills, and with origins, relays or edges of 1483a7da. Each picture was compared with ffmpeg's decoding of what was sent.
+
+| Two Chromium viewers; 1.2 Mbit/s on links of 1.0 and then 0.9, for 9 s each; a keyframe in 12 s | An edge of 1483a7da | Thinning |
+|---|---|---|
+| Frozen time, by Chromium's own count | 8.1 s each | 0.8 s each |
+| Messages missed, of 129 | 23 | 0 |
+| Frames passed over | 0 | 192 |
+
+That is one run of each. A sender that answers requests leaves little to gain: its viewers passed over 24 frames in a run at most.
+
+Chromium and Pion showed no wrong picture, and thinning cost no caption or message. Live HLS and a recording of such a stream had every frame.
+GStreamer 1.22 was never thinned for. Once, at 1% loss, its receiver passed on a frame without one of its two slices, and showed ten wrong pictures. No frame had been passed over, and no edge had failed yet. That was not traced further.
+The Firefox at hand has no H.264.

@@ -23,3 +23,6 @@ The frames never pass for whole: their numbers do not follow the last keyframe t
 **Wrong guess.** That a hand-over during a restart went on with a delta frame under jumped numbers. `Place.Last` is cleared whenever the numbers jump, and no tapped packet showed otherwise.
 
 **Test.** The schedule `migrate-unheard` loses all that a backup first sends, and holds both the edge's wire and the viewer's decoder to P1.
+
+**Review.** A model reviewer who did not write the change found the verdict sound. At a jump the client clears its own note of a loss, so it reports frames that it has itself kept from its decoder.
+It needs no ICE restart: with the backups' first 40 video packets dropped after a kill, 24 of 24 viewers made that report, and 0 of 24 without the loss. So the fifth case fits, but without its record that stays an inference.

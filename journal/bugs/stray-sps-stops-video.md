@@ -24,7 +24,7 @@ Taking the new sets when only they fit was left out, because it would add one: t
 
 **Third fix.** A model tester's `-fuzz` run found an SPS with a wrong sequence number again, in 19 s. The wrong number makes a gap before the packet, and a gap ended the appeal.
 But a third SPS takes effect only at a keyframe, and the next picture's `frame_num` can rule one out, as it does after any other loss. The appeal now goes on then. A PPS can change at any picture, so its appeal still ends.
-Of 1,080 false keyframes with every small wrong number and timestamp, three still cost more than their group. They land just before a keyframe. `-fuzz` found nothing in 25,000 runs of a first form of this fix.
+Of 1,080 false keyframes with every small wrong number and timestamp, three still cost more than their group. They land just before a keyframe. `-fuzz` found nothing in two minutes, or 48,000 runs.
 
 **What remains.**
 

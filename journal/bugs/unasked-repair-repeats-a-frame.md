@@ -14,3 +14,5 @@ For RTX that packet was a repair of the latest one. Where a frame is a single pa
 **What remains by design.** An edge also repeats packets that are unconfirmed or too late to be asked for, and a repair can cross a late original. So the player must drop repeats too, and now does.
 
 **Test.** `TestExercisingRTXRepeatsNoMedia` fails without the fix. In Chromium with the old player, 0.7.1 repeated 7 frames in 5 kills. With only this change it repeated none in 9.
+
+**Review.** A model reviewer who did not write the change tried the padding on other clients. Chromium and GStreamer 1.22 still took repairs after six and eight takeovers, and Pion played on after six. The player repeated none of 624 `sei` events in five kills.
