@@ -59,17 +59,19 @@ export async function playWithStockHLS(url, config = {}) {
   const { default: Hls } = await import(`${server}/assets/vendor/hls.js`);
   stockHLS?.destroy();
   const hls = (stockHLS = new Hls(config));
-  const video = document.body.appendChild(document.createElement('video'));
+  // A video that has a start plays only once its first picture has been seen, since a timer can miss one that lasts 33 ms.
+  const autoplay = config.startPosition === undefined;
+  const video = document.body.appendChild(Object.assign(document.createElement('video'), { autoplay }));
   stockErrors = [];
   hls.on(Hls.Events.ERROR, (_, { details, fatal, error }) => stockErrors.push(`${details}${fatal ? ' (fatal)' : ''}: ${error.message}`));
   hls.loadSource(url);
   hls.attachMedia(video);
   seen = {};
   setInterval(() => {
-    const waits = video.paused && video.played.length === 0;
-    if (hls !== stockHLS || (waits && video.readyState < video.HAVE_FUTURE_DATA)) return;
+    const waits = !autoplay && video.paused && video.readyState >= video.HAVE_FUTURE_DATA;
+    if (hls !== stockHLS || (!waits && video.played.length === 0)) return;
     look('game', video);
-    if (waits && seen.game) video.play(); // only now, since a timer can miss a first picture that lasts 33 ms
+    if (waits && seen.game) video.play();
   }, LOOK_MS);
 }
 
