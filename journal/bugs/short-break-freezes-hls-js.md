@@ -8,7 +8,8 @@ Found by: a model tester, on earlier testers' leads
 
 After a break of 1.2 to 2.8 s between senders, one or two of five players froze for 13 to 25 s.
 
-The browser test of stock hls.js can meet it. With four to six runs at once on four busy cores, 4 of 40 did. The two holes that were read were of 1.4 and 1.9 s, and both were listed as gaps.
+The browser test of stock hls.js can meet it, and does so more often than it did. With six runs at once on four cores, 4 of 36 failed, against 0 of 36 at 1483a7da. Earlier runs on busier cores gave 4 of 40.
+Six of those eight froze at a hole that was listed as a gap. The four holes that were read were of 1.0 to 1.9 s, and most began just before a keyframe was due. In the other two the picture went back by a frame. Which change did this is not traced.
 
 ## The cause
 
