@@ -63,6 +63,19 @@ func (r *record) longestGap(event string, from, to time.Time) (longest time.Dura
 	return max(longest, to.Sub(from)).Round(time.Millisecond)
 }
 
+// explain tells a loss from a decoder that had no processor. Only browsers report what it needs.
+func (r *record) explain(from, to time.Time) string {
+	text := fmt.Sprint("the longest gap in the video's packets was ", r.longestGap("packets", from, to))
+	for _, request := range []string{"nack", "pli"} {
+		for _, at := range r.times(request) {
+			if at.After(from) && at.Before(to) {
+				text += fmt.Sprintf(", %s at %v", request, at.Sub(from).Round(time.Millisecond))
+			}
+		}
+	}
+	return text
+}
+
 // clients each watch a URL until the test ends.
 var clients = map[string]func(t *testing.T, url string, r *record){
 	"Chromium": func(t *testing.T, url string, r *record) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -89,7 +90,7 @@ func startFleet(t *testing.T, ipv6 bool) *fleet {
 		if ipv6 && number > 1 {
 			flags += fmt.Sprintf(" --media [2001:db8::%d]:5004", number)
 		}
-		return start(t, f.command(append([]string{f.binary}, strings.Fields(flags)...)...))
+		return start(t, f.command(slices.Concat([]string{f.binary}, strings.Fields(flags), []string{"--state-dir", t.TempDir()})...))
 	}
 	node(1, "--name origin --role origin")
 	for i, zone := range []string{"near", "near", "far"} {

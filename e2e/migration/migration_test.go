@@ -119,6 +119,9 @@ func play(t *testing.T, s setting, phases ...phase) {
 			video, audio := records[name].longestGap("video", times[i], times[i+1]), records[name].longestGap("audio", times[i], times[i+1])
 			if t.Logf("%-14s %-5s video %v, audio %v", name, p.name, video, audio); video > p.video || audio > p.audio {
 				t.Errorf("%s: the longest gaps after the %s are over %v and %v", name, p.name, p.video, p.audio)
+				if len(records[name].times("packets")) > 0 {
+					t.Log(records[name].explain(times[i], times[i+1]))
+				}
 			}
 		}
 		for _, state := range badStates {
