@@ -61,3 +61,7 @@ What is left has no expected failure, since it shows only in real time.
 It did not fail again in 300 runs under load, so we do not know which write it was. The test now repeats the removal. What it asserts is the same.
 
 **Review.** A model reviewer who did not write the change read the change to `TestANodeDoesNotStartOnStateThatItCannotTrust`. Its checks are the same. It no longer happens to notice a write that outlasts `Close`, which it never asserted.
+
+**The rolling restart with stock clients.** `TestStockClientsPlayOnThroughARollingRestart` failed once under load, and its output was lost. It then passed 15 of 16 runs on three cores, with up to four copies at once.
+In the one failure, Firefox decoded no frame for 1.0 s, while its audio and the other four clients had no gap. A shorter form, with four copies at once, showed such gaps of up to 3 s in both browsers, and some before any restart.
+In each of those over 0.75 s, video packets kept arriving, at most 0.23 s apart, and the browser sent no NACK and no keyframe request. That points to a decoder without a processor. The limits are unchanged, and a failure now prints those facts.
