@@ -145,6 +145,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	need := t.allotted.Plus(heard).Plus(c.extra)
 	d.Measured = c.path.enforced()
 	d.Path = c.pace(s.Feed).atMost(c.path.pace(s, need, late))
+	d.Path.Packets = min(d.Path.Packets, c.packetsInARush(s, need))
 
 	extra := c.extra
 	if c.known() { // it is a slow mean, which has requests in it long after their crowd has left

@@ -151,6 +151,16 @@ func (c *Controller) rushRoom(now mono.Time, s *Sample, t *totals, lowest, mark 
 	return rushRoom{}
 }
 
+// packetsInARush returns the packets a second to which bursts keep during a rush, on a path of which only the bits are stated.
+// The crowd's requests come on top of them, so they stay within what has been seen to arrive, as far as the viewers' mean allows.
+func (c *Controller) packetsInARush(s *Sample, need Rate) float64 {
+	seen := c.path.capacity()
+	if c.Bitrate == 0 || c.Packets > 0 || c.NoDoor || c.path.enforced() || len(s.Viewers) < leastViewers || s.Offers < leastOffers || !c.path.requests.crowd(seen) {
+		return math.Inf(1)
+	}
+	return max(seen.Packets-c.path.requests.latest.Packets, leastGain*need.Packets)
+}
+
 // provenRoom returns up to how many viewers an edge takes newcomers while it has found no limit to its path.
 //
 // A crowd fills a path before any feedback on that can come, and a seat cannot be taken back. So for the sake of those

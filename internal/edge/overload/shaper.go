@@ -30,10 +30,12 @@ func (s *shaper) endGroup(bits float64) {
 func (s *shaper) overflowed(at int64, rate, capacity Rate) {
 	// Bits and packets must both show it, since the one that is not short rises freely.
 	above := func(r Rate) bool { return !r.exceeds(capacity.Times(admitLimit[bits])) }
-	if !above(rate) {
+	// But if the bits have risen since the last cut, and the path overflows at that cut's rate again, it is no wider, whichever is short.
+	relapsed := capacity.Bits > near*s.left.Bits && rate.Bits < outrunBy*s.left.Bits && s.left.Bits < outrunBy*rate.Bits
+	if !above(rate) && !relapsed {
 		return // the seats that it gave do fit
 	}
-	again := above(s.left) && rate.Bits < near*s.rate.Bits && s.rate.Bits < near*rate.Bits && at-s.until < slotsIn(firstHold)
+	again := relapsed || above(s.left) && rate.Bits < near*s.rate.Bits && s.rate.Bits < near*rate.Bits && at-s.until < slotsIn(firstHold)
 	narrowed := narrowedBy*rate.Bits <= slices.Max(s.carried[:])
 	switch outgrown := !narrowed && s.carried[1] > 0 && rate.Bits >= max(s.carried[0], s.carried[1]) && at-s.until >= slotsIn(firstHold); {
 	case again:

@@ -1,0 +1,37 @@
+package overload
+
+import (
+	"math"
+	"testing"
+)
+
+func TestAPathIsHeldThatOverflowsAtTheSameRateAfterOnlyItsBitsHaveRisen(t *testing.T) {
+	const at = 1_000_000
+	for name, c := range map[string]struct {
+		served Rate
+		held   bool
+	}{
+		"the same rate": {Rate{19.5e6, 3150}, true},
+		"a wider path":  {Rate{26e6, 3150}, false},
+	} {
+		s := shaper{left: Rate{19.6e6, 3700}}
+		if s.overflowed(at, c.served, Rate{27.9e6, 3200}); s.holds(at) != c.held {
+			t.Errorf("%s: it is held for %v", name, s.hold)
+		}
+	}
+}
+
+func TestBurstsMakeWayForARushWhereOnlyTheBitsAreStated(t *testing.T) {
+	c, need := Controller{Stated: Stated{Bitrate: 20e6}}, Rate{10e6, 2400}
+	c.path.best[0] = Rate{20e6, 4200}
+	s := &Sample{Viewers: make([]Viewer, 4*leastViewers), Offers: 8 * leastOffers}
+	if packets := c.packetsInARush(s, need); !math.IsInf(packets, 1) {
+		t.Errorf("without requests, bursts keep to %.0f packets a second", packets)
+	}
+	for requests, want := range map[float64]float64{800: 3400, 3000: leastGain * need.Packets} {
+		c.path.requests.latest, c.path.requests.held = Rate{Packets: requests}, Rate{Packets: requests}
+		if packets := c.packetsInARush(s, need); packets != want {
+			t.Errorf("beside %.0f packets of requests they keep to %.0f, want %.0f", requests, packets, want)
+		}
+	}
+}
