@@ -16,8 +16,8 @@ We ran two fresh draws of 1483a7da, and more seeds of whatever failed. "Expected
 | `narrows-deep` | 6 of 226 | 0.2 | Not fixed | See below |
 | `zones-upgrade` | Seed 4 at e7610a09 | Under 0.2 | 0 of 12 | [A door gave up on a far origin](bugs/far-origin-granted-too-late.md) |
 | `even-out` | 2 of 570 at e7610a09 | 0.25 | Not fixed | One [stalled in a hand-over](bugs/hand-over-stalls.md). In seed 7, the calls to a restarted backup and a keyframe made a full edge late for 1.3 s. Its newest viewer was held back as surplus, on the lowest layer, and gave up a group. The seed passes since the next change, by chance |
-| `token-bucket` | 2 of 56 at 583defeb | 0.2 | Not fixed | See below |
-| `narrow-backup` | Seed 2 at 583defeb | Not known | Not fixed | Movers' requests and a keyframe overflowed the path before it had a limit. 15 of 132 froze for about 1.2 s |
+| `token-bucket` | 2 of 56 at 583defeb | 0.2 | 0 of 36, those two among them | See below |
+| `narrow-backup` | 3 of 34 at 583defeb | 0.35 | 0 of 34 | Movers' requests and a keyframe overflowed the packets of a path that states only its bits. In a rush, bursts there now keep to the packets that were seen to arrive, less the requests, and to no less than 1.25 times the mean |
 | `collapse-goodbyes` | 1 of 3 | Not known | Not fixed | The crowd's requests overflowed the path before it left |
 | `mobile-links` | 1 of 140 | 0.1 | Not fixed | A late start, which was not traced |
 | `surge-stated-bits` | 1 of 140 | Up to 0.5 | Not fixed | `full` at an edge that used 50% of its path, and was raising layers |
@@ -30,10 +30,11 @@ The mean of the longest freezes fell from 2.46 to 2.24 s, but the worst rose fro
 Most of those failures come later, when the lowest layers take 85% of the path and all viewers skip a group.
 In 120 seeds of that form, 14 failed as it is, 22 with the packets alone, and 19 when no layer was raised for 6 s after a cut. Neither was kept.
 
-**Two tries for `token-bucket`.** In seed 6, bursts raised the limit's bits by 40% three times, and its packets hardly at all. The shaper wants both to show a bucket, so its hold began 18 s late.
+**Three tries for `token-bucket`.** In seed 6, bursts raised the limit's bits by 40% three times, and its packets hardly at all. The shaper wants both to show a bucket, so its hold began 18 s late.
 Comparing each cut with the capacity before the first of its series changed nothing. A hold after two such relapses in the bits alone left the same two seeds failing. Neither was kept.
+A hold at the first relapse was kept. Its cost is that a path which is short of packets, and overflows twice at one rate, may also be held for 40 s. The samples for this and `narrow-backup` are small.
 
-**What is left.** Full draws of CI's seeds at cefafe35 (nine tenths of them), e7610a09 and 583defeb had one, two and two failures, each in another schedule. So a fresh draw still fails more often than not.
+**What is left.** Full draws of CI's seeds at cefafe35 (nine tenths of them), e7610a09 and 583defeb had one, two and two failures, each in another schedule. Three of those causes were then fixed, but a fresh draw probably still fails more often than not.
 Four of the five were at a full path. One more allocation of a map in a door is enough to redraw every seed, since maps take their seeds from the run's one random sequence.
 
 ## Searches for known issues
