@@ -1,6 +1,6 @@
 # A feed that has stood still loses audio, and fails over slowly
 
-State: open
+State: partly fixed
 
 Found by: a model tester, with a beep and a flash every 2 s
 
@@ -13,8 +13,8 @@ Found by: a model tester, with a beep and a flash every 2 s
 
 The origin on air holds audio and video apart until each has its verdict. The audio's came 15 ms sooner. The sender's lease had lapsed and it had a rival, so `blocksRival` in `election.Sender.forward` is what must have dropped all that audio. A longer `heldAudio` was a wrong guess, and changed nothing.
 
-**A patch for the audio.** In `Timeline.release`, also return if `k.audio && len(k.held) > 0 && k.held[0].waits && t.video.waiting(now)`. With it the beep after the pause was whole in both of two runs, and the package's tests pass. It has not been through the simulation, and so is not merged.
+**The fix for the audio.** `Timeline.release` now holds such audio until the video has its verdict too. With that the beep after the pause was whole in both of two runs. The slow failover remains.
 
 Moving the timestamps on at the gateway would end both faults. But a standing queue looks the same there, and a return from a standby could then repeat pictures.
 
-**Tests.** Two are expected to fail: `TestAudioThatHasWaitedAfterAPauseDoesNotOvertakeItsVideo` in `internal/origin/timeline`, and `TestAFeedThatHasStoodStillIsOnTimeAgain` in `internal/ingest/clock`, which shows the lateness and not the failover.
+**Tests.** `TestAudioThatHasWaitedAfterAPauseDoesNotOvertakeItsVideo` in `internal/origin/timeline` fails without the fix. `TestAFeedThatHasStoodStillIsOnTimeAgain` in `internal/ingest/clock` is expected to fail. It shows the lateness and not the failover.

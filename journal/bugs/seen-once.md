@@ -28,3 +28,5 @@ Four more came later:
 
 The death that left viewers without video for 23 s, the `measuring` in a failover and the `busy` at an edge with just enough seats were not repeated, for lack of time.
 [A door's wrong `unavailable`](unavailable-for-full-after-a-death.md) and [two long waits in a failover](rush-during-a-fault.md#under-the-stricter-checks) have since been fixed. Whether they had a part in these is not known.
+
+At 1% loss, GStreamer 1.22 once [passed on a frame without one of its slices](../disposable-frames.md), and showed ten wrong pictures. It is not known whether the edge or the client was at fault.

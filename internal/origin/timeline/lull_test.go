@@ -173,9 +173,6 @@ func TestAClockThatStoodStillIsMovedOnOnceItHasRunSteadily(t *testing.T) {
 
 // While the stream has a standby, its origin drops audio that comes before the video is back.
 func TestAudioThatHasWaitedAfterAPauseDoesNotOvertakeItsVideo(t *testing.T) {
-	if testkit.ExpectFailure(t, "its audio is released while its video waits") {
-		return
-	}
 	c := newCall(t, rand.New(rand.NewPCG(1, 1)), 0, media.Audio)
 	c.run(6 * time.Second)
 	length := int(3 * time.Second / frameTime)

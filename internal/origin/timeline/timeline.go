@@ -199,6 +199,10 @@ func (t *Timeline) release(now mono.Time, k *rtpClock) {
 	if l, _ := t.lullOf(k); !k.placed() || l.waiting(now) {
 		return
 	}
+	// Audio that came out of a silence ahead of its video would be dropped, if the silence has cost its sender the air.
+	if k.audio && len(k.held) > 0 && k.held[0].waits && t.video.waiting(now) {
+		return
+	}
 	for _, p := range k.held {
 		if p.waits {
 			k.overdue = media.Ticks(now.Sub(mono.Start)) - p.time - k.transit.Value()
