@@ -41,3 +41,14 @@ A method `Beyond` on the embedded source made every test rig its own `Sided` ups
 **Review.** A model reviewer who did not write the change compared every moved test with 1483a7da. The link tests have the same links and limits, and the literals in the edge's rig equal the constants that they replace.
 `TestAViewerThatLeavesWithoutHavingHeardCountsAsLost` had come to accept any number of losses, and again demands exactly one. The test of audio copies books its room in a stand-in, so the ledger's own booking now has a test.
 The jump's test is as strict. Two tests check a little less than before: the pause's test repeats the cover's rule for charging a debt, and the test for leaked frames closes the sender and not the session.
+
+## The whole event, after the split and the fixes beside it
+
+`spillway-lab run tidewater --viewers 3000` ran three times on each of 1483a7da and e7610a09, in turn and with fresh seeds, on 32 cores of a Zen 3 guest. All six runs kept P1 to P7, with every viewer clean.
+
+| | Verdicts | Delay added, p99, in ms | Viewers for each edge core used | Seconds that the guest waited for its host |
+|---|---|---|---|---|
+| 1483a7da | Passed three times | 68, 76, 68 | 1,178, 1,176, 1,099 | 122, 100, 45 |
+| e7610a09 | Void, failed, passed | 66, **106**, 71 | 1,148, 1,085, 1,074 | 135, 240, 91 |
+
+The void run's audience lagged by 563 ms. The failed one missed only the delay, and had the most stolen time. But the new code served fewer viewers for each core in all three pairs, by 2 to 8%, so it may cost a little more.

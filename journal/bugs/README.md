@@ -6,6 +6,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
+- [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [A drain ends stock sessions while their only other edge is cut off](drain-does-not-outwait-a-cut.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
@@ -13,6 +14,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
+- [Half a second at a sender's start or end can be missing without a hole](last-half-second-is-no-hole.md)
 - [Video that comes after its audio lengthens a takeover between a gateway's sessions](late-video-lengthens-a-twins-takeover.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
@@ -47,6 +49,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
+- [A feed that has stood still loses audio, and fails over slowly](feed-stays-late-after-a-pause.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
 - [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
@@ -195,6 +198,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Stock viewers got delta frames without their references during ICE restarts](delta-frames-after-a-jump.md)
 - [A keyframe that a client has discarded is sent again](discarded-keyframe-is-sent-again.md)
 - [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
+- [A picture counted as disposable though leaving it out damaged the next ones](disposable-picture-takes-a-number.md)
 - [A door took an edge that held its offer in line for one that did not answer](door-gives-up-an-offer-in-line.md)
 - [A restart of the only origin brought an older message back as the latest](door-offers-an-old-message.md)
 - [A packager's own downtime leaves no trace in its recording](downtime-is-not-counted.md)
@@ -242,6 +246,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)
 - [Far arbiters stop a healthy edge, and slow migrations](far-arbiters.md)
 - [A front door far from the tree never became ready](far-door-is-unfed.md)
+- [A draining origin's door gave up on a far origin that had granted the offer](far-origin-granted-too-late.md)
 - [One far relay made every takeover late](far-relay-delays-takeover.md)
 - [A far zone slowed every takeover](far-zone-slows-takeovers.md)
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
@@ -261,6 +266,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A cut-off node that the fleet has forgotten is not named](forgotten-node-not-named.md)
 - [Frames left out messages that had been confirmed](frames-left-messages-out.md)
 - [Viewers freeze again after a path has narrowed](freezes-after-a-narrowing.md)
+- [A session's line counted ten times the freezes that its browser had](freezes-are-overcounted.md)
 - [Sessions counted as covered that would not have outlived their edge](full-backup-counts-as-cover.md)
 - [An edge said `full` while it kept part of a learnt path free](full-by-a-cautious-estimate.md)
 - [After 8,192 past streams, new ones never went on air](full-catalog-stopped-new-streams.md)
@@ -293,6 +299,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
 - [Players are sent to a balancer that has no HLS](hls-is-listed-at-the-balancer.md)
 - [A stock HLS player never starts, for one stream in about fifteen](hls-loses-its-first-group-to-rounding.md)
+- [An export lists holes that it does not have, and begins one too late](holes-that-a-copy-has-filled.md)
 - [Among dead doors, a client asked its own address once in 21 s](home-asked-too-rarely.md)
 - [Idle HTTP/2 connections took four times the bound on memory](http2-memory.md)
 - [Nothing warned of a state directory that hung](hung-state-directory.md)
@@ -367,6 +374,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A node became ready in a fleet of a much older release](misfit-without-a-greeting.md)
 - [A recording lacks AAC without a warning](missing-aac-is-not-counted.md)
 - [A recording that lacks files is served or exported as if it were whole](missing-files-taken-for-the-truth.md)
+- [A fleet that lacks a voter refuses tokens, and its log says nothing](missing-voter-is-not-named.md)
 - [A publish link with a mistyped priority key replaced the sender on air](mistyped-priority-key.md)
 - [Nodes of two releases worked together](mixed-releases.md)
 - [A move from one fleet to another showed pictures twice, or blamed the link](move-between-fleets.md)
@@ -383,6 +391,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A frame came just over 1 s late when a relay's uplink narrowed](narrowed-relay-makes-a-frame-late.md)
 - [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
 - [Without Media Source, our player showed pictures again as it changed to HLS](native-hls-repeats-pictures.md)
+- [Chromium's own player failed at its second join, or at a join during a pause](native-player-fails-at-its-second-join.md)
 - [Chromium's own player has sound and picture apart](native-player-is-out-of-step.md)
 - [A rolling restart ends the sessions of a few very near viewers](near-viewer-loses-its-backups.md)
 - [A sender without markers was asked for a packet after each frame](needless-nacks.md)
@@ -392,6 +401,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A revocation passed over a door that had just started](new-door-passed-over.md)
 - [A restarted edge's first viewers get no backups](new-edge-gives-no-backups.md)
 - [An edge's viewers get no backups in its first half second](new-edge-has-no-backups.md)
+- [A node under a new name admits the holders that it had revoked](new-name-loses-revocations.md)
 - [A new relay had nothing from before its fetch](new-relay-lacked-earlier-chunks.md)
 - [Newcomers go to an edge that no viewer reaches](newcomers-go-to-an-unreached-edge.md)
 - [Beside a silent machine, a page whose stream had ended never found the next](next-stream-never-found.md)
@@ -436,6 +446,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An outage of all origins was reported as a takeover](outage-of-all-origins-has-no-end.md)
 - [An outage was taken for the end of a picture](outage-taken-for-end-of-picture.md)
 - [A sender whose packets overtook each other was asked for a fifth of them again](overtaken-packets.md)
+- [A newcomer's own outage had its handshake aborted](own-outage-aborts-a-handshake.md)
 - [An outage of a lone viewer's link uses up its session's places](own-outage-uses-up-places.md)
 - [Packagers on two sides of a split give two senders the same numbers](packagers-disagree-across-a-split.md)
 - [A page that had waited for minutes gave up for good](page-runs-out-of-peers.md)
@@ -443,6 +454,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The pages gave false reasons](pages-give-false-reasons.md)
 - [The lab refused a run by hand that had a fault](parts-by-hand-refused.md)
 - [A pause of 1.1 s at the origin stopped the picture for 3.4 s](pause-costs-a-window.md)
+- [An origin that woke from a long pause closed a healthy sender](pause-counts-as-no-frames.md)
 - [A pause inside a stored segment loses the pictures after it](pause-inside-a-stored-segment.md)
 - [When every sender paused, healthy edges handed a few viewers over](pause-moves-healthy-viewers.md)
 - [A paused origin delivered frames a second time](paused-origin-repeats.md)
@@ -458,8 +470,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The origin kept the PPS of a frame that it dropped](pps-of-a-dropped-frame.md)
 - [A mistyped key for the priority counted as none](priority-key.md)
 - [Clients dropped a mistyped priority, and replaced the sender on air](priority-lost-in-the-client.md)
+- [The stock hls.js test could miss a replay's first picture](probe-misses-a-first-picture.md)
 - [A proxy's 404 costs a gateway its standby session](proxy-ends-a-waiting-standby.md)
 - [A proxy's 404 ended the Go clients and the gateway's feeds](proxy-refusal-ends-clients.md)
+- [A public door or packager leaves service for want of voters](public-door-leaves-for-want-of-voters.md)
 - [A public door sent its viewers to closed ones](public-door.md)
 - [The publish page said "Live" while its origin did not hear it](publish-page-unheard.md)
 - [A waiting Go publisher ignored the retry policy](publisher-retry-policy.md)
@@ -516,12 +530,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
 - [An only voter trusted its restored disk](restored-voter-admits.md)
 - [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
+- [Retention changes the first entry of a replay with `from=`](retention-moves-a-clips-start.md)
 - [Retention removes a broadcast's symbolic link](retention-removes-a-symbolic-link.md)
 - [Retention changes a replay's entries where a track once paused](retention-rewrites-a-pause.md)
 - [Retention destroys a recording that is being restored](retention-spoils-a-restore.md)
 - [Retention waits behind a full disk](retention-waits-behind-a-full-disk.md)
 - [An edge went back to a relay with a bad path every 3 s](return-to-a-bad-path.md)
 - [A layer that paused while a queue drained came back too early](returning-layer-is-placed-early.md)
+- [A primary without a trail was closed as it came back](returning-primary-is-closed.md)
 - [A pasted link revoked nobody](revocation-misread.md)
 - [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
 - [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
@@ -529,6 +545,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
 - [A page's request fails a browser test that is over](route-fails-a-finished-browser-test.md)
 - [RTMP's first parameter sets overwrote newer ones](rtmp-header-overwrites-sets.md)
+- [A connection of the same encoder was closed after a cut of its origin](same-encoder-closed-after-a-cut.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
 - [An edge seated a viewer although it could not fetch one of its streams](seated-without-a-fetched-stream.md)
 - [Seats were miscounted](seats-miscounted.md)
@@ -568,6 +585,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A browser's own player waited 4 s for a slow stream's index](slow-stream-held-its-index-back.md)
 - [The bound on a sender's path could only fall](slow-uplink-is-forgotten.md)
 - [A path that had become seconds slower was taken for live after half a minute](slower-path-forgotten.md)
+- [A small jump of both tracks left audio and video out of step](small-jump-parts-the-tracks.md)
 - [A Go viewer dropped sound alone after a restart with a slow clock](sound-after-slow-restart.md)
 - [Two drains in a row cost a stream with sound a whole group](sound-passes-the-picture.md)
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
@@ -598,6 +616,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`status` showed free seats while the edge refused as full](status-shows-seats-of-a-full-edge.md)
 - [A still picture at a sender's start renumbers a growing replay](still-first-picture-renumbers-a-replay.md)
 - [Nobody asked for a still picture's keyframe](still-picture-is-not-asked-for.md)
+- [ffmpeg shows a still's pictures again](stills-repeat-in-ffmpeg.md)
 - [Stock clients that could not publish or play, and four departures from WHEP](stock-clients-and-whep.md)
 - [A stock client that is not heard for 1.2 s freezes for over 3 s](stock-viewer-unheard.md)
 - [A viewer of a stopped layer passed over a keyframe](stopped-layer.md)
@@ -617,6 +636,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)
 - [Restarts and pauses erase the audience's totals](totals-have-one-copy.md)
+- [Two pages that passed on one remote track were taken for the same sender](track-id-is-no-proof.md)
 - [A gateway's own two sessions skipped a trail](trail-between-twins.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
