@@ -15,7 +15,7 @@ type Version int
 // The versions that this release reads and writes. The oldest must be no later than the previous release's newest.
 const (
 	oldest Version = 5
-	newest Version = 5
+	newest Version = 6
 )
 
 // Any stamps a message that opens or closes a conversation. Such a message never changes its meaning, so every release reads it.
