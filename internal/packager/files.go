@@ -10,13 +10,11 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"strconv"
 	"time"
 
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hls"
 )
 
@@ -50,9 +48,7 @@ func (p *Packager) ServeFile(w http.ResponseWriter, r *http.Request, id media.St
 	if err != nil {
 		return err
 	}
-	if until, err := strconv.ParseInt(r.URL.Query().Get(hls.UntilParameter), 10, 64); err == nil && hls.IsCutShort(name) {
-		data = cmaf.HoldLastPicture(data, media.Position(until))
-	}
+	data = hls.Extend(name, data, r.URL.Query())
 	p.filesServed.Add(1)
 	p.respond(w, r, "video/mp4", "public, max-age=86400, immutable", data)
 	return nil

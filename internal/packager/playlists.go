@@ -23,8 +23,7 @@ const (
 	maxWait = 8 * time.Second
 	// continuous is the parameter that asks for live playlists without discontinuities, and whose dates are the timeline. Our player needs both.
 	continuous = "continuous"
-	// hold is the parameter that asks for video without a hole at a short break between senders. If a commentary plays on
-	// through such a hole, Chromium shows nothing for 3 s. hls.js also takes the gap for an error, changes codecs, and can stop for good.
+	// hold is the parameter that asks for video and audio without a hole at a short break between senders. See hls.Playlist.BridgeBreaks.
 	hold = "hold"
 	// lineage is the parameter by which the index ties a player to one history of senders. See hls.Lineage.
 	lineage = "lineage"
@@ -57,7 +56,7 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 	case !slices.Contains([]string{"", hls.Opus.String(), hls.AAC.String()}, request.Query.Get("audio")):
 		err = signal.Refuse(signal.BadRequest, "audio= must be opus or aac")
 	case request.Name == "index.m3u8":
-		text, err = p.liveIndex(ctx, withDefaultAudio(w, r, request), isChromiumsPlayer(w, r))
+		text, err = p.liveIndex(ctx, withDefaultAudio(w, r, request), isBrowsersPlayer(r), isChromiumsPlayer(w, r))
 	case request.Name == "recording.m3u8":
 		if address := p.fullerRecording(ctx, request); address != "" {
 			w.Header().Set("Cache-Control", cacheCurrent)
@@ -132,7 +131,7 @@ func (p *Packager) liveStream(id media.StreamID) (*stream, error) {
 	return nil, signal.Refuse(signal.NotLive, "%v is not live", id)
 }
 
-func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequest, forChromium bool) ([]byte, error) {
+func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequest, native, forChromium bool) ([]byte, error) {
 	soon, cancel := context.WithTimeout(ctx, firstSegmentTakes)
 	defer cancel()
 	s, err := p.liveStream(request.Stream)
@@ -166,8 +165,11 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		offers = append(offers, p.commentaries(request, newest)...)
 	}
 	// HLS wants a discontinuity at the same moment in every rendition, and a commentary's sender changes at moments of its own.
-	if offers[len(offers)-1].Commentary != "" {
+	commented := offers[len(offers)-1].Commentary != ""
+	if commented {
 		request.Query.Set(continuous, "1")
+	}
+	if commented || !native { // a browser's own player needs that only when a commentary plays on through the hole
 		shifts.Set(hold, "1")
 	}
 	index := write(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
@@ -280,8 +282,8 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	if request.Query.Get(continuous) == "1" {
 		playlist.DropDiscontinuities()
 	}
-	if request.Query.Get(hold) == "1" && rendition.IsVideo() {
-		playlist.HoldLastPictures()
+	if request.Query.Get(hold) == "1" {
+		playlist.BridgeBreaks(rendition)
 	}
 	playlist.SetBack(media.Position(secondsAhead) * media.Second)
 	return &playlist, nil

@@ -15,7 +15,7 @@ Those alternate between Opus and AAC, so it empties its audio buffer each time. 
 **Fix.** An index with commentaries adds `hold=1` to its playlists. They add `until=` to the address of the old sender's last video segment and part, and the packager makes the last picture in them last until then.
 No picture is added, and the names and the recordings stay the same. A packager of 0.7.0 ignores both parameters. Of 36 players, 22 were given a gap. None tried to load it, and the longest freeze was 1.5 s, the next 0.55 s.
 
-**Limits.** A break that leaves 2 s or more of gaps keeps its hole, and so does [a stream without commentaries](short-break-freezes-hls-js.md), whose audio has one too. Chromium's own player gets the files as before.
+**Limits.** A break that leaves 4 s or more of gaps keeps its hole. [Streams without commentaries](short-break-freezes-hls-js.md) were bridged later. Chromium's own player gets the files as before.
 
 **Cost.** A cache may keep a second copy of such a stream's playlists, and of two files of each layer at each change of sender.
 

@@ -1,7 +1,7 @@
 # Some hls.js players freeze after a short break
 
 Ids: leads-14 of f187c207
-State: open
+State: fixed
 Found by: a model tester, on earlier testers' leads
 
 ## How it showed
@@ -13,8 +13,9 @@ Six of those eight froze at a hole that was listed as a gap. The four holes that
 
 ## The cause
 
-It is only partly traced. The break leaves a hole in the player's buffer, and is listed as gaps. The frozen players load the new segments, but do not jump the hole. hls.js jumps only if it has marked every entry in the hole as dealt with, which seems to depend on a race with the loading of parts.
-In some logs it also changes to AAC. That is not the cause: it freezes with `audio=opus` too.
+The break leaves a hole in the player's buffer, and is listed as gaps. hls.js goes from the old sender's last part straight to the new sender's first, and so never meets the gap entries.
+At the hole it jumps only if it can walk over entries that it has dealt with, and the gaps are not among those. If it goes back for them, it takes them for errors and changes variant.
+It is not the change to AAC that freezes it: it freezes with `audio=opus` too.
 
 ## The fix
 
@@ -28,14 +29,32 @@ Two were tried with five players at each break, once with both codecs and once w
 
 A third try listed each gap's parts too, with `GAP=YES`, so that hls.js could not pass over a gap as it goes from part to part. It then met both gaps, took them for errors, and changed variant. All five players froze at the second break.
 
-So the hole itself probably has to go, with silence and a still picture in its place. That was not tried. The still would repeat a picture in a live playlist, and packagers that had different amounts of the old sender would have to agree on it.
+So the hole itself had to go. The old sender's last picture now lasts until the new sender's first, as it already did beside a commentary, and its audio gets silence up to there. Both are made when the file is asked for, by a parameter of its address. No picture is added, and names and recordings stay the same.
 
-A break of under 2 s is a gap only if the old sender ended before its slot's keyframe. Its last picture could begin that slot's segment instead. That was not tried either.
+Eight players watched each of 14 breaks, two with each limit on the gaps that are covered. The table has the longest freeze in seconds. Both players of a pair agreed within 0.2 s.
+
+| Break, s | Gaps, s | As it was | Under 2 s | Under 4 s (chosen) | Any |
+|---|---|---|---|---|---|
+| 0.3 | none | 0.1 | 0.6 | 0.6 | 0.6 |
+| 0.5 | 0.3 + 0.4 | 3.5 | 0.8 | 0.8 | 0.8 |
+| 0.7 | 0.2 | 3.1 | 0.9 | 0.9 | 0.9 |
+| 1.0 | 0.6 | 1.0 | 1.5 | 1.3 | 1.5 |
+| 1.3 | 1.5 | 2.5 | 1.7 | 1.7 | 1.7 |
+| 1.8 | 1.8 | 3.0 | 2.3 | 2.3 | 2.3 |
+| 2.5 | 2.0 + 0.3 | 3.5 | 3.5 | 2.8 | 2.8 |
+| 3.5 | 1.9 + 1.9 | 3.5 | 6.4, and then 11 s behind | 3.8, and 5 s behind | 3.8 |
+| 7.0 | not read | 7.7 | 7.7 | 7.7 | 7.6, and then 10 s behind |
+
+The breaks that the table leaves out were within 0.7 s of each other. With gaps under 4 s, no bridged player tried to load one. Without a bridge, they did at seven breaks of twelve.
+These runs met no freeze of 13 s in any column, so they show the gap's error gone, and not that freeze itself.
+
+Three other ways were only thought through. A segment that holds the new sender's first keyframe would repeat its timed messages. Playlists whose time leaves the break out would no longer follow the timeline, which our player needs.
+Letting the old sender's last picture begin a slot would remove only some gaps.
 
 ## The cost
 
-None.
+A player that had enough buffer to jump a very short break now shows it, as a still of that length. It can end up to 4 s further behind, until it catches up.
 
 ## The test
 
-`TestAShortBreakBetweenSendersIsNoGap` in `internal/packager/hls` is expected to fail. It shows the gap, and not the freeze.
+`TestAShortBreakBetweenSendersLeavesNoHoleInAPlayersBuffer` in `internal/packager/hls`. It replaces an expected failure, which asked that no gap be listed. Gaps are still listed, since their numbers must be the same at every packager, and the new test checks the media instead.

@@ -13,9 +13,6 @@ const EndTag = "#EXT-X-ENDLIST\n"
 // gapName is the address of every gap. Players do not fetch it.
 const gapName = "gap.m4s"
 
-// UntilParameter gives the position until which the last picture of a sender's last segment or part is to last.
-const UntilParameter = "until"
-
 // Playlist is a media playlist: a live one from Stream.Playlist, or otherwise one that only grows.
 type Playlist struct {
 	Entries []Entry
@@ -60,21 +57,6 @@ func (p *Playlist) DropDiscontinuities() {
 	p.ordinal = 0
 	for i := range p.Entries {
 		p.Entries[i].Discontinuity = false
-	}
-}
-
-// HoldLastPictures has each sender's last picture last until the next sender's first, unless a whole slot between them is a gap.
-// The names stay the same, so a packager that does not know the parameter still has the files.
-func (p *Playlist) HoldLastPictures() {
-	var last *Entry
-	for i, next := range p.Entries {
-		if next.Name == "" {
-			continue
-		}
-		if last != nil && IsCutShort(last.Name) && next.Start-(last.Start+last.Length) < slotLength {
-			last.query = fmt.Sprintf("?%s=%d", UntilParameter, next.Start)
-		}
-		last = &p.Entries[i]
 	}
 }
 

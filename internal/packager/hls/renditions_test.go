@@ -1,10 +1,15 @@
 package hls
 
 import (
+	"fmt"
+	"math"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
@@ -68,14 +73,55 @@ func TestLiveAudioThatHasStoppedIsContinued(t *testing.T) {
 	}
 }
 
-func TestAShortBreakBetweenSendersIsNoGap(t *testing.T) {
-	if testkit.ExpectFailure(t, "the break is listed as a gap") {
-		return
+func TestAShortBreakBetweenSendersLeavesNoHoleInAPlayersBuffer(t *testing.T) {
+	for _, times := range [][2]float64{{9.8, 12.2}, {9.8, 10.1}, {8.3, 9.5}, {9.1, 13.9}} {
+		p := newPackager("")
+		p.addAll(slices.Concat(sent(1, 2*time.Second, 0, times[0]), sent(2, 2*time.Second, times[1], times[1]+3)))
+		for r, clock := range map[Rendition]float64{0: 90_000, Opus: 48_000} {
+			playlist := p.Playlist(mono.Start, r, p.Lineage(r), 0)
+			playlist.BridgeBreaks(r)
+			var byParts, bySegments []string
+			for _, segment := range hlstest.Parse(string(playlist.Text(ownName))).Segments {
+				for _, part := range segment.Parts {
+					byParts = append(byParts, part.URI)
+				}
+				if !segment.Gap && segment.URI != "" {
+					bySegments = append(bySegments, segment.URI)
+				}
+			}
+			for _, addresses := range [][]string{byParts, bySegments} {
+				var end uint64
+				for _, address := range addresses {
+					u := testkit.Must(url.Parse(address))
+					var fragments fmp4.Parts
+					if err := fragments.Unmarshal(Extend(u.Path, p.fetch(u.Path), u.Query())); err != nil {
+						t.Fatal(err)
+					}
+					for _, fragment := range fragments {
+						track := fragment.Tracks[0]
+						if off := float64(int64(track.BaseTime-end)) / clock; end != 0 && math.Abs(off) > 0.011 {
+							t.Errorf("with a break at %v, %s begins %.3f s after what came before", times, address, off)
+						}
+						end = track.BaseTime
+						for _, sample := range track.Samples {
+							end += uint64(sample.Duration)
+						}
+					}
+				}
+			}
+		}
 	}
+}
+
+func TestSilenceIsBounded(t *testing.T) {
 	p := newPackager("")
-	p.addAll(slices.Concat(sent(1, 2*time.Second, 0, 9.8), sent(2, 2*time.Second, 12.2, 18)))
-	if slices.ContainsFunc(p.playlist(mono.Start, 0).Segments, func(s hlstest.Segment) bool { return s.Gap }) {
-		t.Error("the break is listed as a gap")
+	p.addAll(sent(1, 2*time.Second, 0, 5))
+	p.End(mono.Start)
+	last := p.tracks[Opus].window.last()
+	for _, until := range []media.Position{-1, last.End + 60*media.Second, math.MaxInt64} {
+		if got := Extend(last.Name, last.Data, url.Values{silenceParameter: {fmt.Sprint(int64(until))}}); len(got) != len(last.Data) {
+			t.Errorf("silence until %d makes %d bytes of %d", until, len(got), len(last.Data))
+		}
 	}
 }
 
