@@ -17,6 +17,9 @@ type streamList struct {
 	HLS []string `json:"hls,omitempty"`
 	// Partial says that a part of the fleet is out of reach, and may have other streams.
 	Partial bool `json:"partial,omitempty"`
+	// Only a shared list has these. A page asks again no sooner than AgainMs, and one that has waited offers at a random moment within SpreadMs.
+	AgainMs  int64 `json:"again_ms,omitempty"`
+	SpreadMs int64 `json:"spread_ms,omitempty"`
 }
 
 // Commentary is a stream of audio alone whose name gives its language.

@@ -30,6 +30,7 @@ type Config struct {
 	ZoneOnly        bool   // viewers are seated in no other zone
 	URL             string // as clients reach it, if that is known. A path in it is a prefix of all of the door's.
 	Proxied         bool   // the operator has given the URL, so requests may come through a balancer
+	Cores           int
 	Joins           *admission.Queue
 	Tokens          token.Verifier
 	Public          bool // watching needs no token
@@ -62,6 +63,7 @@ type Door struct {
 	limits                   *limits
 	sessionPace              *sessionPace
 	lineup                   *lineup
+	waiting                  *waiting
 	lastLister               atomic.Pointer[string] // the edge whose list was last taken
 	refusals, senderRefusals tally
 	unheard                  unheard
@@ -74,7 +76,7 @@ func New(config Config) *Door {
 	if base, err := url.Parse(config.URL); err == nil {
 		d.prefix = base.EscapedPath()
 	}
-	d.lineup = newLineup(d.askForStreams)
+	d.lineup, d.waiting = newLineup(d.askForStreams), newWaiting(config.Cores)
 	d.edges = d.newPool(fleet.Edge, config.Hints, config.Unaccounted, config.FedAt)
 	d.origins = d.newPool(fleet.Origin, func() []placement.Candidate { return nil }, func(string) bool { return false }, nil)
 
@@ -88,6 +90,7 @@ func New(config Config) *Door {
 	})
 	d.route("/messages/{broadcast}/{stream}", resource{http.MethodPost: d.postMessage})
 	d.route("/streams/{broadcast}", resource{http.MethodGet: d.listStreams})
+	d.route("/streams/{broadcast}/{pass}", resource{http.MethodGet: d.listShared})
 	d.routeHLS()
 	d.mux.HandleFunc("GET /readyz", d.ready)
 	web.MountPublic(d.mux)
@@ -176,7 +179,7 @@ func allowAnyOrigin(header http.Header) {
 	header.Set("Access-Control-Allow-Origin", "*")
 	header.Set("Access-Control-Expose-Headers",
 		"Location, ETag, Link, Retry-After, Accept-Post, Accept-Patch, WWW-Authenticate, "+
-			"Spillway-Edge, Spillway-Origin, Spillway-Origins, Spillway-Resume, Spillway-Only, Spillway-Ticket, Spillway-Not-Live, Spillway-Keyless, Spillway-Min-Bitrate, Spillway-Stagger, Spillway-Held")
+			"Spillway-Edge, Spillway-Origin, Spillway-Origins, Spillway-Resume, Spillway-Only, Spillway-Shared, Spillway-Ticket, Spillway-Not-Live, Spillway-Keyless, Spillway-Min-Bitrate, Spillway-Stagger, Spillway-Held")
 	header.Set("Cache-Control", "no-store")
 }
 

@@ -10,7 +10,9 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -71,28 +73,45 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 	if err := checkNames(broadcast); err != nil {
 		return err
 	}
-	var live Listing
+	list := streamList{Streams: []string{}, HLS: d.hlsServers(r)}
 	if query.Get("only") != "hls" { // a replay needs neither an edge nor an origin
-		if live, err = d.lineup.of(broadcast); err != nil {
+		if list, err = d.list(r, broadcast, caller.scope); err != nil {
 			return err
 		}
+		w.Header().Set("Spillway-Shared", d.sharedAddress(broadcast, caller.scope, time.Now()))
+	}
+	if query.Has("waits") {
+		d.waiting.count(mono.Now(), broadcast)
+	}
+	d.linkOtherDoors(w.Header(), r, nil, caller.ticket.Edges()...) // a page may wait for hours, and this door may not last
+	list.write(w, caller.scope)
+	return nil
+}
+
+// list returns the live streams that a scope allows.
+func (d *Door) list(r *http.Request, broadcast string, scope token.Scope) (streamList, error) {
+	live, err := d.lineup.of(broadcast)
+	if err != nil {
+		return streamList{}, err
 	}
 	names := []string{}
 	for _, id := range live.Streams {
-		if id.Broadcast == broadcast && caller.scope.Allows(id.Stream) == nil {
+		if id.Broadcast == broadcast && scope.Allows(id.Stream) == nil {
 			names = append(names, id.Stream)
 		}
 	}
 	if len(names) == 0 && live.Partial {
-		return signal.Refuse(signal.Unavailable, "the edge has no word from a part of the fleet, which may have the broadcast")
+		return streamList{}, signal.Refuse(signal.Unavailable, "the edge has no word from a part of the fleet, which may have the broadcast")
 	}
-	d.linkOtherDoors(w.Header(), r, nil, caller.ticket.Edges()...) // a page may wait for hours, and this door may not last
-	if caller.scope.Stream != "" {
-		w.Header().Set("Spillway-Only", caller.scope.Stream)
+	return streamList{Streams: names, Commentaries: Commentaries(broadcast, names, live.AudioOnly), HLS: d.hlsServers(r), Partial: live.Partial}, nil
+}
+
+func (l streamList) write(w http.ResponseWriter, scope token.Scope) {
+	if scope.Stream != "" {
+		w.Header().Set("Spillway-Only", scope.Stream)
 	}
 	w.Header().Set("Content-Type", jsonType)
-	_ = json.NewEncoder(w).Encode(streamList{names, Commentaries(broadcast, names, live.AudioOnly), d.hlsServers(r), live.Partial}) // fails only if the client has gone
-	return nil
+	_ = json.NewEncoder(w).Encode(l) // fails only if the client has gone
 }
 
 // of returns a listing that has all the live streams of a broadcast, and perhaps those of others.

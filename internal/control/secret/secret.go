@@ -45,11 +45,12 @@ const (
 	WatchTokens
 	Sessions
 	Webhooks
+	SharedLists
 	naming
 	purposes
 )
 
-var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "watch-tokens", "sessions", "webhooks", "naming"}
+var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "watch-tokens", "sessions", "webhooks", "shared-lists", "naming"}
 
 // derived is the keys of one secret.
 type derived [purposes][32]byte

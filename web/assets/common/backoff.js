@@ -1,6 +1,6 @@
 const FIRST_MS = 200;
 // Someone who waits for a broadcast to begin, or for a seat, is never more than this behind.
-const LONGEST_MS = 4000;
+export const LONGEST_MS = 4000;
 
 /** Spaces out retries, at random so that an audience that failed together does not return together. */
 export class Backoff {

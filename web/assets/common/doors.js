@@ -19,7 +19,8 @@ const DENIALS_BELIEVED = 4;
  * @property {number} tookMs since this door was asked
  */
 
-/** @typedef {{method?: string, type?: string, accept?: string, body?: string, keepalive?: boolean, credentials?: RequestCredentials}} Message */
+/** @typedef {{method?: string, type?: string, accept?: string, body?: string, keepalive?: boolean, credentials?: RequestCredentials, shared?: boolean}} Message */
+// A shared message is the same for all viewers. It shows no token, and a cache may answer it.
 /** @typedef {Pick<import('./search.js').Errand<Reply>, 'wanted' | 'refused'>} Interest */
 
 /** The front doors that a client knows of: the one that it was given, and those that replies list. */
@@ -168,21 +169,21 @@ export class Doors {
    * @returns {Promise<Reply>}
    */
   async #send(door, path, message, sentAt = performance.now(), token = this.#token) {
-    const { type, accept, ...init } = message;
+    const { type, accept, shared, ...init } = message;
     const newest = this.#token;
     try {
       const headers = new Headers();
       if (type) headers.set('Content-Type', type);
       if (accept) headers.set('Accept', accept);
-      if (token) headers.set('Authorization', `Bearer ${token}`);
+      if (token && !shared) headers.set('Authorization', `Bearer ${token}`);
       // By default a GET waits for an earlier one of the same address, which may be at a silent door behind a balancer.
-      const cache = init.method ? 'default' : 'no-store';
+      const cache = init.method || shared ? 'default' : 'no-store';
       const response = await fetch(door + path, { ...init, headers, cache, signal: AbortSignal.timeout(TIMEOUT_MS) });
       this.#learn(door, response.headers.get('Link'));
       if (!response.ok) throw await Refusal.read(response);
       if (door === this.#home) this.#homeUnsure = false;
       if (init.method === 'POST') this.#ticketToken = token;
-      if (!path.startsWith('/session/')) this.#denials = 0;
+      if (!shared && !path.startsWith('/session/')) this.#denials = 0;
       return { door, token, headers: response.headers, body: await response.text(), tookMs: performance.now() - sentAt };
     } catch (error) {
       const refusal = Refusal.from(error, 'unreachable');

@@ -1,4 +1,6 @@
+import { LONGEST_MS } from '../common/backoff.js';
 import { Refusal } from '../common/refusal.js';
+import { Lists } from './lists.js';
 
 /** @import { Doors } from '../common/doors.js' */
 /** @import { Commentary } from './languages.js' */
@@ -24,8 +26,10 @@ export class Lineup {
   live = [];
   /** The base URLs at which the fleet serves HLS. @type {string[]} */
   hlsServers = [];
-  #doors;
-  #path;
+  /** How long the last look's door wants before the next, and over how long it wants a waiting crowd to come in. */
+  #againMs = 0;
+  #spreadMs = 0;
+  #lists;
   #fixed;
   #named;
   #nextLookAt = 0;
@@ -47,8 +51,7 @@ export class Lineup {
    * @param {string[]} [names]
    */
   constructor(doors, broadcast, names = []) {
-    this.#doors = doors;
-    this.#path = `/streams/${encodeURIComponent(broadcast)}`;
+    this.#lists = new Lists(doors, broadcast);
     this.#fixed = names.length > 0;
     this.names = this.#named = [...new Set(names)];
   }
@@ -88,29 +91,44 @@ export class Lineup {
 
   /** @param {number} now ms */
   due(now) {
+    if (this.#againMs > 0 && now < this.#lookedAt + this.#againMs) return false;
     if (!this.denial && now >= Math.max(this.#standingSince, this.#lookedAt) + this.#standingLookMs) return true;
     return (!this.#fixed || this.#namesToken !== this.#tokens) && now >= this.#nextLookAt;
+  }
+
+  /**
+   * Looks, and rejects with a Refusal unless an offer should follow at once. A page that has waited with a crowd is given a turn.
+   * @param {number} now ms
+   * @param {string | undefined} ticket
+   * @param {boolean} waiting
+   */
+  async admit(now, ticket, waiting) {
+    if (!(await this.look(now, ticket, waiting))) throw new Refusal('not-live', 'the broadcast has no live stream', this.#againMs);
+    if (!waiting || this.#spreadMs <= Math.max(this.#againMs, LONGEST_MS)) return; // the crowd's looks are spread enough
+    const waitMs = (Math.random() * this.#spreadMs) / 2; // a Backoff can double it
+    throw Object.assign(new Refusal('queued', 'the audience is being let in', waitMs), { waitMs });
   }
 
   /**
    * Asks which streams are live, and returns whether any of those to watch is. Rejects with a Refusal.
    * @param {number} now ms
    * @param {string} [ticket] of the last session, with which an expired token still holds
+   * @param {boolean} [waiting] whether the page has been told that nothing is live, and has no session
    * @returns {Promise<boolean>}
    */
-  async look(now, ticket) {
+  async look(now, ticket, waiting = false) {
     this.#nextLookAt = now + LOOK_MS * (1 + Math.random());
     this.#lookedAt = Infinity;
     const token = this.#tokens;
-    const reply = await this.#doors.ask(ticket ? `${this.#path}?ticket=${ticket}` : this.#path).catch((/** @type {Refusal} */ refusal) => {
+    const reply = await this.#lists.fetch(now, waiting, ticket).catch((/** @type {Refusal} */ refusal) => {
       if (refusal.denied) this.denial = refusal;
       throw refusal;
     }).finally(() => (this.#lookedAt = performance.now()));
-    if (token !== this.#tokens) return this.look(now, ticket); // that list was for a token that has gone
+    if (token !== this.#tokens) return this.look(now, ticket, waiting); // that list was for a token that has gone
     this.denial = undefined;
-    /** @type {{streams?: string[], commentaries?: Commentary[], hls?: string[]}} */
-    const { streams: live = [], commentaries = [], hls = [] } = JSON.parse(reply.body);
-    [this.live, this.hlsServers] = [live, hls];
+    /** @type {{streams?: string[], commentaries?: Commentary[], hls?: string[], again_ms?: number, spread_ms?: number}} */
+    const { streams: live = [], commentaries = [], hls = [], again_ms: againMs = 0, spread_ms: spreadMs = 0 } = JSON.parse(reply.body);
+    [this.live, this.hlsServers, this.#againMs, this.#spreadMs] = [live, hls, againMs, spreadMs];
     const only = reply.headers.get('Spillway-Only');
     const allowed = (/** @type {string} */ name) => !only || name === only;
     if (!this.#fixed) {

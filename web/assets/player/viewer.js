@@ -235,7 +235,7 @@ export class Viewer extends EventTarget {
       // In a fleet that may be split, a stream that has ended is `unavailable`, and another may be live meanwhile.
       // A broadcast that has ended is still `full`, since its viewers keep their seats.
       if (['unavailable', 'full'].includes(this.#refusal?.reason ?? '') && this.#lineup.due(now)) this.#lineup.look(now, this.session?.ticket).catch(() => {});
-      if (unsure && !(await this.#lineup.look(now, this.session?.ticket))) throw new Refusal('not-live', 'the broadcast has no live stream');
+      if (unsure) await this.#lineup.admit(now, this.session?.ticket, this.#refusal?.reason === 'not-live');
       await this.#replaceSession(cause);
       this.#refusal = undefined;
     } catch (error) {
