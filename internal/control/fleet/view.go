@@ -116,6 +116,9 @@ func (v *View) WithRole(role Role) []Member { return v.byRole[role] }
 // InZone is WithRole for one zone.
 func (v *View) InZone(role Role, zone string) []Member { return v.byZone[roleInZone{role, zone}] }
 
+// Doors returns the live members of a zone to whose doors clients are sent.
+func (v *View) Doors(zone string) []Member { return v.doors[DoorKind{}][zone] }
+
 // SampleDoors picks at random among the live members that have a front door
 // of the kind: up to n in the given zone, and up to n elsewhere.
 func (v *View) SampleDoors(kind DoorKind, zone string, n int) (near, far []Member) {

@@ -64,6 +64,7 @@ type Door struct {
 	sessionPace              *sessionPace
 	lineup                   *lineup
 	waiting                  *waiting
+	subset                   atomic.Pointer[subset]
 	lastLister               atomic.Pointer[string] // the edge whose list was last taken
 	refusals, senderRefusals tally
 	unheard                  unheard

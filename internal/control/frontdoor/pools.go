@@ -45,6 +45,12 @@ func (d *Door) candidates(role fleet.Role, candidates []placement.Candidate) []p
 			}
 		}
 	}
+	if role == fleet.Edge {
+		outside := d.outsideSubset(view)
+		for i := range candidates {
+			candidates[i].Outside = outside[candidates[i].Name]
+		}
+	}
 	if role == fleet.Edge && d.config.ZoneOnly {
 		return slices.DeleteFunc(candidates, func(c placement.Candidate) bool { return !c.Near })
 	}

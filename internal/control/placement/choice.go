@@ -71,6 +71,7 @@ func (r rating) compare(other rating) int {
 // own node if that is about as good. It reorders the candidates. An offer that is overdue can wait for no more credit.
 func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, overdue bool) (name string, best prospect) {
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	outsider := subsetFirst(candidates)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	compared, enough := 0, few
@@ -83,7 +84,7 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 	}
 	emptiest := rating{prospect: silent + 1}
 	own, fullest := emptiest, 0.0
-	for _, candidate := range candidates {
+	for i, candidate := range candidates {
 		if !hinted[candidate.Near] && !candidate.Own {
 			// Ranked as unknown, the rest would never be tried once one had replied.
 			candidate.Load = &assumedEmpty
@@ -103,12 +104,15 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 				r.rank = affinity.Elsewhere
 			}
 		}
+		if i >= outsider {
+			r.occupancy += outsideMargin
+		}
 		switch {
 		case candidate.Own:
 			own = r
 		case r.compare(emptiest) < 0:
 			emptiest, fullest, compared = r, r.occupancy, 1
-		case r.compare(emptiest) == 0 && compared < enough:
+		case r.compare(emptiest) == 0 && (compared < enough || i == outsider):
 			compared, fullest = compared+1, max(fullest, r.occupancy)
 			if r.occupancy < emptiest.occupancy {
 				emptiest = r

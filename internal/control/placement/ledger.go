@@ -38,6 +38,8 @@ type Candidate struct {
 	Load *signal.Load  // the tree's hint, if there is one
 	At   mono.Time     // when the hint was true
 	Rank affinity.Rank // for the audience of the offer in hand
+	// Outside says that it is not in this door's Subset.
+	Outside bool
 }
 
 // find returns the candidate of the given name, which has no hint if it is not among them.
