@@ -6,19 +6,22 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"strings"
+	"time"
 
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/status"
 )
 
 type revokeCommand struct {
-	Who         []string `arg:"" optional:"" help:"Holders' names, tokens, links that hold a token, or tokens' fingerprints as status shows them."`
-	RevokedFile string   `placeholder:"FILE" help:"Add to this file of revocations that the nodes read, and do not use the admin API."`
-	Note        string   `placeholder:"TEXT" help:"Why, to be kept beside each entry."`
-	Undo        bool     `xor:"verb" help:"Let those back in who were revoked through the admin API."`
-	List        bool     `xor:"verb" help:"List those who are revoked through the admin API."`
+	Who         []string       `arg:"" optional:"" help:"Holders' names, tokens, links that hold a token, or tokens' fingerprints as status shows them."`
+	RevokedFile string         `placeholder:"FILE" help:"Add to this file of revocations that the nodes read, and do not use the admin API."`
+	Note        string         `placeholder:"TEXT" help:"Why, to be kept beside each entry."`
+	For         *time.Duration `xor:"verb" placeholder:"DURATION" help:"End the revocation after this long, such as 720h, and then drop it from the list. Let it outlast the holders' tokens by 6 hours."`
+	Undo        bool           `xor:"verb" help:"Let those back in who were revoked through the admin API."`
+	List        bool           `xor:"verb" help:"List those who are revoked through the admin API."`
 	adminFlags
 }
 
@@ -29,6 +32,10 @@ func (c *revokeCommand) Run(ctx context.Context, log *slog.Logger) error {
 		return fmt.Errorf("nothing was revoked: %w", err)
 	case c.List == (len(revocations) > 0):
 		return errors.New("give either whom to revoke, or --list")
+	case c.For != nil && (*c.For < time.Second || c.For.Seconds() > math.MaxUint32):
+		return errors.New("--for must be from a minute to 136 years")
+	case c.RevokedFile != "" && c.For != nil:
+		return errors.New("--for is for the admin API; a line of a --revoked-file holds until it is removed")
 	case c.RevokedFile != "" && (c.Undo || c.List):
 		return errors.New("--undo and --list are for the admin API; read or edit a --revoked-file itself")
 	case c.RevokedFile != "":
@@ -44,7 +51,11 @@ func (c *revokeCommand) Run(ctx context.Context, log *slog.Logger) error {
 }
 
 func (c *revokeCommand) changeFleet(ctx context.Context) error {
-	confirmed, err := c.client().Revoke(ctx, status.RevocationRequest{Holders: c.Who, Note: c.Note, Undo: c.Undo})
+	request := status.RevocationRequest{Holders: c.Who, Note: c.Note, Undo: c.Undo}
+	if c.For != nil {
+		request.Seconds = uint32(c.For.Seconds())
+	}
+	confirmed, err := c.client().Revoke(ctx, request)
 	if err != nil {
 		return fmt.Errorf("not confirmed: %w", err)
 	}

@@ -184,3 +184,27 @@ func TestAnUndoNamesTheNodesWhoseFileStillHasTheHolder(t *testing.T) {
 		}
 	})
 }
+
+func TestARevocationWithALengthEndsAtEveryNode(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		voter, edge := c.add("voter", "origin", func(c *Config) { c.StateDir = t.TempDir() }), c.add("edge", "edge")
+		c.eventually("the fleet knows that it is new", func() bool { return voter.verifier().Doubt() == nil && edge.verifier().Doubt() == nil })
+		post := func(body string) response { return c.do(http.MethodPost, edge.adminURL()+"/revocations", body) }
+		for _, bad := range []string{`"seconds": 59`, `"seconds": -60`, `"seconds": "1h"`, `"seconds": 60, "undo": true`} {
+			c.expect(post(`{"holders": ["ann"], `+bad+`}`), 400, signal.BadRequest)
+		}
+		c.expect(post(`{"holders": ["ann"], "seconds": 60}`), 200, "")
+		for _, want := range []int{http.StatusForbidden, http.StatusOK} {
+			time.Sleep(31 * time.Second)
+			listed := testkit.Must(status.Client{URL: edge.adminURL()}.Revocations(c.Context())).Revoked
+			for _, door := range c.nodes {
+				got := c.do(http.MethodGet, door.self.URL+"/streams/cup", "", "Authorization", "Bearer "+c.tokenFor("ann", token.Watch))
+				if got.status != want || (len(listed) == 1 && time.Until(listed[0].Until) < 30*time.Second) != (want == http.StatusForbidden) {
+					t.Errorf("%s answers %d, want %d, and the list is %v", door.plan.Name, got.status, want, listed)
+				}
+			}
+		}
+	})
+}

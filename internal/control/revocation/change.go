@@ -2,9 +2,11 @@ package revocation
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 )
@@ -22,11 +24,21 @@ type Confirmed struct {
 	InFiles   map[string][]string // for each restored holder, the nodes whose --revoked-file still has it
 }
 
+// Terms say what a change does to each of its holders.
+type Terms struct {
+	Note    string
+	Restore bool
+	For     time.Duration // how long a revocation lasts; zero is for ever
+}
+
 // Change revokes some holders and tokens, or restores them.
 // Without an error, the change is confirmed. Errors are *signal.Refusal.
-func (s *Service) Change(ctx context.Context, who []token.Revocation, note string, restore bool) (Confirmed, error) {
-	if len(who) == 0 || len(who) > MaxBatch || len(note) > MaxNoteBytes {
+func (s *Service) Change(ctx context.Context, who []token.Revocation, terms Terms) (Confirmed, error) {
+	if len(who) == 0 || len(who) > MaxBatch || len(terms.Note) > MaxNoteBytes {
 		return Confirmed{}, signal.Refuse(signal.BadRequest, "give 1 to %d holders, and a note of at most %d bytes", MaxBatch, MaxNoteBytes)
+	}
+	if err := s.checkLength(terms); err != nil {
+		return Confirmed{}, err
 	}
 	voters := voterQuorum(s.config.NamedVoters())
 	pages, current := s.read(ctx)
@@ -38,7 +50,7 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, note strin
 		answers := voters.count(func(node string) bool { return pages[node].Obeys })
 		return Confirmed{}, signal.Refuse(signal.Unavailable, "nothing was changed, because too few voters keep revocations and have caught up (%d of %d answer at all)%s%s", answers, len(voters), s.describeSilentExtras(pages), s.remedy(pages))
 	}
-	entries, err := s.prepare(who, note, restore)
+	entries, err := s.prepare(who, terms)
 	if err != nil {
 		return Confirmed{}, err
 	}
@@ -51,6 +63,25 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, note strin
 		return Confirmed{}, signal.Refuse(signal.Unavailable, "the change is in force at %d nodes but is not confirmed, because too few voters have written it to disk: make it again", len(sent.called)-len(sent.unreached()))
 	}
 	return Confirmed{sent.unreached(), sent.inFiles()}, nil
+}
+
+// endsSince is the first version of the protocol in which a revocation can end.
+const endsSince protocol.Version = 6
+
+func (s *Service) checkLength(terms Terms) error {
+	if terms.For == 0 {
+		return nil
+	}
+	if terms.Restore || terms.For < shortestTerm {
+		return signal.Refuse(signal.BadRequest, "nothing was changed, because only a revocation can have a length, and that must be %v or more", shortestTerm)
+	}
+	view := s.config.Members()
+	for _, member := range slices.Concat(view.Alive, view.Absent) {
+		if member.Protocol.Newest < endsSince && (!member.Drained || !view.IsAbsent(member.Name)) {
+			return signal.Refuse(signal.BadRequest, "nothing was changed, because %s runs %s, in which a revocation never ends: upgrade it first", member.Name, member.Version)
+		}
+	}
+	return nil
 }
 
 // describeSilentExtras returns a clause on those nodes that keep the list beside the voters, and have no page.
@@ -66,21 +97,31 @@ func (s *Service) describeSilentExtras(pages map[string]page) (clause string) {
 }
 
 // prepare returns entries that replace all that the node knows of the same keys.
-func (s *Service) prepare(who []token.Revocation, note string, restore bool) (entries []Entry, err error) {
+func (s *Service) prepare(who []token.Revocation, terms Terms) (entries []Entry, err error) {
 	size := s.entries.Version().Records
 	now := time.Now().UnixMilli()
 	for _, one := range who {
 		old, known := s.entries.Get(one.Key())
 		switch {
 		case known:
-		case restore:
+		case terms.Restore:
 			return nil, signal.Refuse(signal.NotFound, "nothing was changed, because %s was not revoked through the admin API; if it is in a --revoked-file, remove it there", one.Text)
 		case size >= MaxEntries:
 			return nil, signal.Refuse(signal.TooLarge, "nothing was changed, because the list would have over %d entries", MaxEntries)
 		default:
 			size++
 		}
-		entries = append(entries, Entry{Key: one.Key(), Holder: one.Text, Note: note, Restored: restore, Stamp: max(now, old.Stamp+1)})
+		entry := Entry{Key: one.Key(), Holder: one.Text, Note: terms.Note, Restored: terms.Restore, Stamp: max(now, old.Stamp+1)}
+		if terms.Restore {
+			entry.Forget = old.Forget
+		} else if terms.For != 0 {
+			entry.Until = now + terms.For.Milliseconds()
+			entry.Forget = entry.Until + forgetAfter.Milliseconds()
+		}
+		if known {
+			entry = entryRules.Merge(old, entry)
+		}
+		entries = append(entries, entry)
 	}
 	return entries, nil
 }

@@ -7,7 +7,9 @@
 package revocation
 
 import (
+	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -112,7 +114,7 @@ func (s *Store) Problem() error { return s.disk.Problem() }
 func (s *Store) has(holder signal.Holder) bool {
 	return !s.entries.Empty() && slices.ContainsFunc(token.KeysOf(holder), func(key string) bool {
 		entry, known := s.entries.Get(key)
-		return known && !entry.Restored
+		return known && entry.inForce(time.Now())
 	})
 }
 
@@ -122,19 +124,23 @@ type Summary struct {
 	Digest   uint64 // the same where they are
 	Modified time.Time
 	upTo     uint64
+	until    int64 // when the first of them ends
 }
 
 // Summary describes the revocations in force.
 func (s *Store) Summary() (sum Summary) {
-	if last := s.summary.Load(); last != nil && last.upTo == s.entries.Version().Changes {
+	now := time.Now()
+	if last := s.summary.Load(); last != nil && last.upTo == s.entries.Version().Changes && now.UnixMilli() < last.until {
 		return *last
 	}
 	entries, upTo := s.entries.Since(0)
+	sum.until = math.MaxInt64
 	for _, entry := range entries {
 		if at := time.UnixMilli(entry.Stamp); at.After(sum.Modified) {
 			sum.Modified = at
 		}
-		if !entry.Restored {
+		if entry.inForce(now) {
+			sum.until = min(sum.until, cmp.Or(entry.Until, sum.until))
 			sum.Revoked, sum.Digest = sum.Revoked+1, sum.Digest^replica.Hash(entry.Key)
 		}
 	}
@@ -145,5 +151,6 @@ func (s *Store) Summary() (sum Summary) {
 
 // Revoked returns the entries in force, the oldest change first.
 func (s *Store) Revoked() []Entry {
-	return slices.DeleteFunc(s.entries.All(), func(entry Entry) bool { return entry.Restored })
+	now := time.Now()
+	return slices.DeleteFunc(s.entries.All(), func(entry Entry) bool { return !entry.inForce(now) })
 }

@@ -16,6 +16,10 @@ const (
 	// A node that has gone without a drain stays on the roll for rollMemory. Nobody can tell whether it is dead or cut off,
 	// and after its lease it still has its viewers.
 	rollMemory = 7 * lease
+	// An entry is kept for forgetAfter beyond its end, so that a clock which steps forward and back loses none.
+	forgetAfter = lease
+	// shortestTerm is the least length of a revocation. It leaves every node time to end the holder's sessions.
+	shortestTerm = 60 * followInterval
 	// rollPrecision is that of the roll's dates, so that a steady fleet seldom writes it.
 	rollPrecision = lease / 24
 

@@ -36,7 +36,7 @@ func (c Config) changeRevocations(w http.ResponseWriter, r *http.Request) {
 	var done revocation.Confirmed
 	request, who, err := readRevocations(w, r)
 	if err == nil {
-		done, err = c.Revocations.Change(r.Context(), who, request.Note, request.Undo)
+		done, err = c.Revocations.Change(r.Context(), who, revocation.Terms{Note: request.Note, Restore: request.Undo, For: time.Duration(request.Seconds) * time.Second})
 	}
 	if err != nil {
 		signal.AsRefusal(err).Write(w)
@@ -57,7 +57,7 @@ func (c Config) listRevocations(w http.ResponseWriter, r *http.Request) {
 	}
 	all := status.RevocationList{Revoked: make([]status.Revoked, len(entries))}
 	for i, entry := range entries {
-		all.Revoked[i] = status.Revoked{Holder: entry.Holder, At: time.UnixMilli(entry.Stamp).UTC(), Note: entry.Note}
+		all.Revoked[i] = status.Revoked{Holder: entry.Holder, At: time.UnixMilli(entry.Stamp).UTC(), Until: entry.End(), Note: entry.Note}
 	}
 	writeJSON(w, http.StatusOK, all)
 }

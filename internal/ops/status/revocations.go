@@ -14,6 +14,7 @@ type RevocationRequest struct {
 	Holders []string `json:"holders"` // names, tokens, links that hold a token, or fingerprints
 	Note    string   `json:"note,omitempty"`
 	Undo    bool     `json:"undo,omitempty"`
+	Seconds uint32   `json:"seconds,omitempty"` // for which the revocation lasts; zero is for ever
 }
 
 // Confirmation answers that.
@@ -33,6 +34,7 @@ type RevocationList struct {
 type Revoked struct {
 	Holder string    `json:"holder"`
 	At     time.Time `json:"at"`
+	Until  time.Time `json:"until,omitzero"`
 	Note   string    `json:"note,omitempty"`
 }
 
@@ -53,7 +55,11 @@ func (l RevocationList) WriteTable(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "HOLDER\tREVOKED\tNOTE")
 	for _, revoked := range l.Revoked {
-		fmt.Fprintf(w, "%s\t%s\t%q\n", revoked.Holder, revoked.At.Format(time.RFC3339), revoked.Note)
+		span := revoked.At.Format(time.RFC3339)
+		if !revoked.Until.IsZero() {
+			span += " until " + revoked.Until.Format(time.RFC3339)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%q\n", revoked.Holder, span, revoked.Note)
 	}
 	return w.Flush()
 }
