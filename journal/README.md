@@ -96,6 +96,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Surviving a neighbour's death on a busy core](warm-heap.md)
 - [Seats for offers that may never connect](seat-reservations.md)
 - [Stated capacity, front doors apart, join credits and a ledger](join-credits.md)
+- [A subset of the edges for each door](door-subsets.md)
+- [An audience that waits for the start](waiting-pages.md)
 - [Calibrating an edge's path](calibration.md)
 - [Asking the network card for UDP segmentation](asking-the-card.md)
 - [One pressure level, and a core that slows](pressure.md)
@@ -132,6 +134,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Only one side of a split sends webhooks](one-side-sends-webhooks.md)
 - [Revoking through the admin API](fleet-revocations.md)
 - [One package of mergeable records, and a directory for it](replica.md)
+- [Revocations that end](revocations-that-end.md)
 
 ## The gateway, the packager and the player
 

@@ -225,6 +225,9 @@ func (n *Node) serve() error {
 	return nil
 }
 
+// Members returns how many nodes gossip has alive, this one included.
+func (n *Node) Members() int { return len(n.fleet.View().Alive) }
+
 // Seats returns how many newcomers the node's edge admits, or zero if it has none.
 func (n *Node) Seats() int {
 	if n.edge == nil {

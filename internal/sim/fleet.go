@@ -91,7 +91,7 @@ func (w *world) start(l layout) {
 
 func (w *world) newServers(role string, subnet byte, count int) (servers []*server) {
 	for i := 1; i <= count; i++ {
-		servers = append(servers, &server{name: fmt.Sprint(role, "-", i), role: role, addr: netip.AddrFrom4([4]byte{nodeNetwork, 0, subnet, byte(i)})})
+		servers = append(servers, &server{name: fmt.Sprint(role, "-", i), role: role, addr: netip.AddrFrom4([4]byte{nodeNetwork, byte((i - 1) / 240), subnet, byte((i-1)%240 + 1)})})
 	}
 	return servers
 }

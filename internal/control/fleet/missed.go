@@ -35,6 +35,9 @@ func (r *roster) absences(now mono.Time) (all []absence) {
 
 // hearOf takes another node's absences, after its member list. What this node knows for itself comes first.
 func (r *roster) hearOf(now mono.Time, absences []absence) {
+	if len(absences) == 0 {
+		return
+	}
 	view := r.current()
 	r.mu.Lock()
 	defer r.mu.Unlock()

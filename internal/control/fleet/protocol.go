@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"encoding/json"
 	"fmt"
 	"sync"
 	"time"
@@ -25,7 +24,7 @@ type mismatch struct {
 // NotifyAlive is called by memberlist, which ignores a node for which it fails. One that
 // can neither link nor be called would otherwise be waited for, and be sent clients.
 func (f *Fleet) NotifyAlive(node *memberlist.Node) error {
-	err := f.admit(node.Meta)
+	err := f.admit(node)
 	if err == nil {
 		return nil
 	}
@@ -40,9 +39,9 @@ func (f *Fleet) NotifyAlive(node *memberlist.Node) error {
 	return err
 }
 
-func (f *Fleet) admit(meta []byte) error {
-	var other Member
-	if json.Unmarshal(meta, &other) != nil {
+func (f *Fleet) admit(node *memberlist.Node) error {
+	other, err := f.roster.read(node)
+	if err != nil {
 		return fmt.Errorf("it runs a release that cannot share a fleet with this node's %s", f.config.Self.Version)
 	}
 	if err := f.config.Protocol.Admit(other.Protocol); err != nil {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +33,7 @@ type roster struct {
 type entry struct {
 	Member
 	gossip              string    // its gossip address
+	meta                string    // what Member was read from
 	order               int       // the first of a name has it in the view. This node is the very first
 	twin                bool      // it has answered since another with its name came, so that one has not replaced it
 	absentSince         mono.Time // zero while it is alive
@@ -43,13 +45,26 @@ func (r *roster) NotifyUpdate(node *memberlist.Node) { r.record(node, 0) }
 func (r *roster) NotifyLeave(node *memberlist.Node)  { r.record(node, mono.Now()) }
 
 func (r *roster) record(node *memberlist.Node, absentSince mono.Time) {
-	member := Member{Name: GivenName(node.Name)}
-	if json.Unmarshal(node.Meta, &member) != nil {
+	member, err := r.read(node)
+	if err != nil {
 		return
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.put(entry{Member: member, gossip: node.Address(), absentSince: absentSince})
+	r.put(entry{Member: member, gossip: node.Address(), meta: string(node.Meta), absentSince: absentSince})
+}
+
+// read returns what a node says of itself. Every exchange of lists repeats that for all members, so it is parsed only when it has changed.
+func (r *roster) read(node *memberlist.Node) (Member, error) {
+	r.mu.Lock()
+	known := r.entries[node.Name]
+	r.mu.Unlock()
+	if known.meta != "" && known.meta == string(node.Meta) {
+		return known.Member, nil
+	}
+	member := Member{Name: GivenName(node.Name)}
+	err := json.Unmarshal(node.Meta, &member)
+	return member, err
 }
 
 // put adds or replaces an entry. An absent one gives way to another of its name, unless the two have run side by side.
@@ -63,9 +78,12 @@ func (r *roster) put(e entry) {
 	r.entries[alias] = e
 	delete(r.missed, e.Name)
 	r.view.Store(nil)
-	for key, other := range r.entries {
-		switch {
-		case other.Name != e.Name || key == alias:
+	for key := range r.entries {
+		if key == alias || !strings.HasPrefix(key, e.Name) { // an alias begins with the name, and entries are slow to copy
+			continue
+		}
+		switch other := r.entries[key]; {
+		case other.Name != e.Name:
 		case other.absentSince != 0 && (!known || !other.twin):
 			delete(r.entries, key)
 		case e.absentSince != 0 && !e.twin:

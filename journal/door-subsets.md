@@ -1,0 +1,23 @@
+# A subset of the edges for each door
+
+**Problem.** Every door could call every edge. A door may always have one offer under way at an edge, so the credits' limit weakened as doors multiplied, and each pair kept a connection.
+
+| Option | Verdict |
+|---|---|
+| A door knows only its subset | Not built. One door that gets the whole crowd would say `full` beside empty edges, and so would one whose subset is behind a cut |
+| Subsets by a hash of the two names | Not built. With 50 doors and 333 edges, about one edge in 120 would be in none, and the others in one to ten |
+| **Overlapping runs of the zone's edges, as a preference** | Chosen. All edges are in the same number of subsets, give or take one. A door compares four edges of its own with one from outside, which must be emptier by 3% of its seats |
+
+A zone of up to 32 edges has no subsets, so small fleets are as they were. An audience's home edges count as inside. An edge that is silent, full or queued ranks below any outside edge with room, so no refusal depends on the subsets.
+
+The figures are from the model in `internal/control/placement`: 20,000 viewers in 20 s on 200 edges of 500 seats, with hints up to a second old, and one run of each.
+
+| | Most doors that called one edge | Viewers of the busiest edge, where the mean is 100 |
+|---|---|---|
+| 50 doors, without subsets | 50 | 115 |
+| 50 doors, with them | 8 | 105 |
+| The whole crowd at one of the 50 | 1 | 116 |
+
+I had expected a less even spread. It is more even, probably because a door hears from its few edges at first hand more often.
+
+Requests about a session still go from any door to the edge that has it. Loads still travel as a sample of edges, and not as totals for each zone.
