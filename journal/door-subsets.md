@@ -21,3 +21,8 @@ The figures are from the model in `internal/control/placement`: 20,000 viewers i
 I had expected a less even spread. It is more even, probably because a door hears from its few edges at first hand more often.
 
 Requests about a session still go from any door to the edge that has it. Loads still travel as a sample of edges, and not as totals for each zone.
+
+## A cold start of 1,000 nodes
+
+A real fleet of 782 nodes once failed to form in 60 s, on machines that were full for the first 15 s. In the simulation, where gossip takes no processor time, 120, 400 and 1,000 nodes form in 4.5, 4.7 and 7.5 s. So the protocol is not the limit, and its cost is the suspect.
+At 400 nodes, a sixth of all processor time went to parsing every member's description again in every exchange of lists. With that, and two smaller wastes, removed, the run took 42 s of a core in place of 51 (one run each). Most of the rest is memberlist encoding and compressing its lists.
