@@ -38,7 +38,7 @@ var nextRelease = []struct{ file, behind, code string }{
 	{"control/framing/message.go", "len(w.coder.buf), limit, send\n", `WriteItems(w, 200, []string{"added"}, func(s *string, c *Coder) { c.Text(s) })` + "\n"},
 	{"control/framing/message.go", "code(&list[i], c)", "; Number(c, new(12345))"},
 	{"control/framing/coder.go", "func (c *Coder) Unknown(fields *string) {\n", "if c.reading { return }\n"}, // it knows that field
-	{"cascade/wire/chunk.go", "k.Payload = k.encoded[len(k.encoded)-len(payload):]\n", "k.encoded = append(k.encoded, 42)\n"},
+	{"cascade/wire/chunk.go", "k.encoded = c.Written()\n", "k.encoded = append(k.encoded, 42)\n"},
 
 	// A field in every call and reply, such as those for permits and backups; one in sessions' copies and in tickets; and a field and a role in gossip.
 	{"control/rpc/method.go", "func encode(message any) (body []byte, err error) {\n", `

@@ -177,14 +177,14 @@ func TestThreeTiers(t *testing.T) {
 			s.sent = append(s.sent, frame)
 			s.Deliver(frame, mono.Now())
 		}
-		for layer := media.TrackID(1); layer < media.MaxLayers; layer++ {
+		for layer := media.TrackID(1); layer < media.VideoTracks; layer++ {
 			sendKeyframe(layer) // a layer is wanted until it has had one
 		}
 		s.reaches(t, &sink)
 		if mask := wanted(); mask != 0 {
 			t.Fatalf("layers %b are wanted before anyone has asked", mask)
 		}
-		for layer := range media.TrackID(media.MaxLayers) {
+		for layer := range media.TrackID(media.VideoTracks) {
 			edge.RequestKeyframe(game, layer)
 			testkit.Eventually(t, patience, "the want of that layer alone reaches the origin", func() bool { return wanted() == 1<<layer })
 			sendKeyframe(layer)

@@ -9,6 +9,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/edge/sender"
 	"spillway.example/spillway/internal/edge/source"
@@ -219,18 +220,18 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 		case p.SoundOnly() || i >= len(offered.Video):
 			continue
 		}
-		layers := p.Layers()
+		decoder := sender.DecoderOf(offered, i)
+		if codecs := p.Codecs(); codecs != 0 && codecs&decoder.Codecs == 0 {
+			return nil, nil, signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have (H264 with packetization-mode=0 does not count)", wanted.Stream, codecs)
+		}
+		layers := p.LayersFor(decoder)
 		if len(layers) == 0 {
 			keyless = append(keyless, wanted.Stream) // its feed asks for one
 			continue
 		}
-		if !p.Startable() && wanted.After == nil { // a mover waits for the next keyframe on any edge
+		if !cache.Startable(layers) && wanted.After == nil { // a mover waits for the next keyframe on any edge
 			keyless = append(keyless, wanted.Stream)
 			e.RequestKeyframe(id, layers[0]) // the last request may only have been lost
-		}
-		codec := layers[0].Codec()
-		if _, ok := offered.Video[i].Format(codec); !ok {
-			return nil, nil, signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have (H264 with packetization-mode=0 does not count)", wanted.Stream, codec)
 		}
 	}
 	if len(notLive) == len(request.Streams) {

@@ -1,7 +1,7 @@
 // Package media is the vocabulary that origins, relays and edges share.
 //
-// A broadcast has streams, one per sender. A stream has up to three video
-// layers and optional audio. A group is a keyframe and the deltas after it.
+// A broadcast has streams, one per sender. A stream has optional audio, and for each
+// of its video codecs a ladder of up to three layers. A group is a keyframe and the deltas after it.
 package media
 
 import "time"
@@ -39,17 +39,19 @@ func (c Codec) String() string {
 	return "unknown"
 }
 
-// TrackID is a slot of a publication: a video layer below MaxLayers, or Audio.
+// TrackID is a slot of a publication: a video layer below VideoTracks, or Audio.
 // The slot says nothing about quality; layers are ranked by what they carry.
 type TrackID uint8
 
 const (
-	// MaxLayers is the most video layers that a stream can have.
+	// MaxLayers is the most layers in a ladder: those of one codec, or those that one viewer chooses among.
 	MaxLayers = 3
+	// VideoTracks is the most layers that a stream can have in all its codecs together.
+	VideoTracks = 2 * MaxLayers
 	// Audio is the slot of a stream's sound.
-	Audio TrackID = MaxLayers
+	Audio TrackID = VideoTracks
 	// Tracks is the number of slots.
-	Tracks = MaxLayers + 1
+	Tracks = VideoTracks + 1
 )
 
 const (
@@ -60,6 +62,8 @@ const (
 	MaxFramePayloads = 2048
 	// MaxFittedSlice is the most that an encoder puts in a slice when it cuts them to fit a datagram.
 	MaxFittedSlice = 1500
+	// MaxReach stands for that many frames or more.
+	MaxReach = 63
 )
 
 // Frame is one whole picture, or one audio packet. The origin lays it out once
@@ -69,17 +73,25 @@ type Frame struct {
 	Codec    Codec
 	Position Position
 	// Key marks a frame that needs no earlier one. Audio frames are all keys.
-	// Any other frame may refer to all those of its group that come before it and are not disposable.
+	// Any other frame may refer to all those of its group that come before it, but for the disposable ones and as far as Reach allows.
 	Key bool
 	// Disposable marks a delta frame that a viewer can do without: every other frame decodes to the same picture,
 	// and it carries no message, caption or other data. Only the origin sets it, once it has proved that from the
 	// frame's own bytes. False means "not proved", so a node that does not know the mark loses nothing but a saving.
 	Disposable bool
+	// Middle marks a delta frame of a middle temporal level. It carries no data either, and only the few frames that follow it
+	// are expected to refer to it. Reach, on every later frame of its group, says whether that one does.
+	Middle bool
+	// Reach is how many frames of its track ago the oldest middle frame came that this one may refer to, up to MaxReach.
+	// Zero means that it refers to none. The origin proves that from the frame's own bytes.
+	Reach uint8
+	// Codecs, on video frames, are all those in which the sender has layers. It is empty if there is only one.
+	Codecs Codecs
 	// Preamble marks a keyframe whose first payload holds only parameter sets.
 	Preamble bool
 	// Width and Height are set on video keyframes.
 	Width, Height uint16
-	// Layers, on video keyframes, is how many layers the sender offered. Zero means that it is not known.
+	// Layers, on video keyframes, is how many layers the sender offered in this codec. Zero means that it is not known.
 	Layers uint8
 	// Alone marks the audio frames of a publication that has had no video. They have Layers if its sender offered some.
 	Alone bool
@@ -103,6 +115,9 @@ type Frame struct {
 	// evenly so that they can share a segmented send.
 	Payloads [][]byte
 }
+
+// Keep takes back the marks by which a viewer may go without the frame. It is for the origin, when it adds data to one.
+func (f *Frame) Keep() { f.Disposable, f.Middle = false, false }
 
 // Size returns the bytes in the frame's payloads.
 func (f *Frame) Size() int {

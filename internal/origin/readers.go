@@ -48,7 +48,7 @@ type senderReader struct {
 	mu     sync.Mutex
 	notify func()
 	used   readUsage
-	layers [media.MaxLayers]readQueue
+	layers [media.VideoTracks]readQueue
 }
 
 type readQueue struct {

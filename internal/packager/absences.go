@@ -40,7 +40,7 @@ func (a *absences) reach(id media.StreamID, position media.Position) {
 }
 
 func lostFrame(frame *media.Frame, ahead media.Position) recording.Lost {
-	return recording.Lost{Publication: frame.Publication.Name, Rendition: hls.Rendition(frame.Track), From: frame.Position, To: frame.Position, Ahead: ahead}
+	return recording.Lost{Publication: frame.Publication.Name, Rendition: hls.RenditionOfTrack(frame.Track), From: frame.Position, To: frame.Position, Ahead: ahead}
 }
 
 // lose counts a frame that no segment will have, if its stream is recorded.

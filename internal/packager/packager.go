@@ -157,6 +157,9 @@ func (*Packager) Begin(media.StreamID) {}
 
 // Frame implements cascade.Sink.
 func (p *Packager) Frame(_ mono.Time, id media.StreamID, frame *media.Frame) {
+	if !frame.InFirstLadder() {
+		return
+	}
 	admitted := p.room.admit(id, frame)
 	if admitted == nil {
 		p.lose(id, lostFrame(frame, 0), errInboxFull)

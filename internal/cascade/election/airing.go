@@ -141,7 +141,7 @@ func (s *Sender) forward(now mono.Time, f heldFrame) {
 	a.feed.Lag = f.arrived.Sub(f.captured) + splice.UnknownLag
 	a.feed.Tracks = wire.Tracks{HasAudio: s.arrivals.audioOnly() || now.Sub(s.arrivals.audioAt) < audioBreak, NoVideo: f.Alone, AudioOnly: f.Alone && f.Layers == 0}
 	if f.digest != 0 {
-		a.feed.Keys[f.Track] = wire.Key{Position: f.Position, Digest: f.digest}
+		*a.feed.Keys.Of(f.Track) = wire.Key{Position: f.Position, Digest: f.digest}
 	}
 	s.origin.feeds.Append(now, f.arrived, a.feed, f.Frame)
 	s.updateContest(now)

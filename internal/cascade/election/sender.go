@@ -149,7 +149,7 @@ func (s *Sender) Poll(now mono.Time, wall time.Time, sending Sending) Orders {
 
 // Wanted returns a mask with bit 1<<layer set for each layer whose keyframe viewers want.
 func (s *Sender) Wanted(now mono.Time) (layers uint8) {
-	for layer := media.TrackID(0); layer < media.MaxLayers && s.Airing(); layer++ {
+	for layer := media.TrackID(0); layer < media.VideoTracks && s.Airing(); layer++ {
 		if _, stands := s.airing.feed.KeyframeRequest(now, layer); stands {
 			layers |= 1 << layer
 		}

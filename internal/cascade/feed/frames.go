@@ -45,8 +45,8 @@ func (s *Set) assemble(now mono.Time, f *Feed, chunk *wire.Chunk) {
 		return
 	}
 	// A still picture has no deltas to show that its keyframe is missing.
-	if frame.Track == media.Audio && !frame.Alone && !slices.Contains(f.frames.assembler.chained[:media.MaxLayers], true) {
-		for layer := range media.TrackID(media.MaxLayers) {
+	if frame.Track == media.Audio && !frame.Alone && !slices.Contains(f.frames.assembler.chained[:media.VideoTracks], true) {
+		for layer := range media.TrackID(media.VideoTracks) {
 			s.mergeRequest(now, f, layer, f.next, renewedRequestLife)
 		}
 		// If that brings none, the camera has gone. Viewers then get the audio, as of a sender whose picture has yet to begin.

@@ -20,7 +20,7 @@ const (
 // keyframeRequests merges all requests for a publication's keyframes into one for each layer.
 type keyframeRequests struct {
 	received uint64 // from children
-	layers   [media.MaxLayers]struct {
+	layers   [media.VideoTracks]struct {
 		keyEnd repair.Seq // one past the layer's latest keyframe
 		from   repair.Seq // a keyframe is wanted that ends after this
 		until  mono.Time
@@ -35,7 +35,7 @@ func (f *Feed) KeyframeRequest(now mono.Time, layer media.TrackID) (request wire
 
 // RequestKeyframe asks for a new keyframe of a layer, on behalf of an edge's viewers.
 func (s *Set) RequestKeyframe(now mono.Time, id media.StreamID, layer media.TrackID) {
-	if f := s.Of(s.Catalog.Find(id)); f != nil && layer < media.MaxLayers {
+	if f := s.Of(s.Catalog.Find(id)); f != nil && layer < media.VideoTracks {
 		s.mergeRequest(now, f, layer, f.next, ViewerRequestLife)
 	}
 }

@@ -30,7 +30,7 @@ type chunkLog struct {
 	oldest  repair.Seq
 	pushed  repair.Seq // children have been sent every chunk before it
 	added   int64      // bytes ever added
-	layers  [media.MaxLayers]layerState
+	layers  [media.VideoTracks]layerState
 	newest  media.Position // of any layer
 	frame   repair.Seq     // the first chunk of the frame now arriving; end if there is none
 }

@@ -36,7 +36,7 @@ type Tail struct {
 
 	position  media.Position
 	doubt     time.Duration // how far FrameAt may be out
-	videoLags [media.MaxLayers]videoLag
+	videoLags [media.VideoTracks]videoLag
 	dismissed map[int]mono.Time // when a standby was last closed for want of a trail, by its priority
 }
 
@@ -89,8 +89,8 @@ func (t *Tail) Update(now, sentAt mono.Time, said *wire.OnAir, sampleLife time.D
 		}
 		t.Epoch, t.Source, t.Ended = said.Epoch, SourceOf(sentAt, said.Source), false
 	}
-	for layer, key := range said.Keys[:media.MaxLayers] {
-		if order == 0 && key.Position > t.videoLags[layer].key {
+	for layer := range media.TrackID(media.VideoTracks) {
+		if key := said.Keys.Of(layer); order == 0 && key.Position > t.videoLags[layer].key {
 			t.videoLags[layer] = videoLag{key.Position, max(t.position-key.Position, 0)}
 		} else if order > 0 {
 			t.videoLags[layer] = videoLag{key: key.Position}

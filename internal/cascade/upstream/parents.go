@@ -271,7 +271,7 @@ func (u *Parents) report(now mono.Time, p *Parent, brief bool) {
 	l.saidActive, l.saidDirectory = report.Active, report.Directory
 	l.reports.Sent(now, max(len(u.feeds.All()), len(report.Wants)))
 	for _, f := range u.feeds.All() {
-		for layer := media.TrackID(0); layer < media.MaxLayers && l.active && !f.Bare(); layer++ {
+		for layer := media.TrackID(0); layer < media.VideoTracks && l.active && !f.Bare(); layer++ {
 			if request, stands := f.KeyframeRequest(now, layer); stands && l.holding(f) != nil {
 				report.KeyframeRequests = append(report.KeyframeRequests, request)
 			}

@@ -20,6 +20,9 @@ type Chunk struct {
 	Key, Preamble bool
 	Alone, Deaf   bool
 	Disposable    bool
+	Middle        bool
+	Reach         uint8
+	Codecs        media.Codecs
 	Width, Height uint16
 	Layers        uint8
 	Skew, Slip    media.Position
@@ -37,8 +40,12 @@ func (*Chunk) tag() byte { return tagChunk }
 func (k *Chunk) code(c *framing.Coder) {
 	framing.Number(c, &k.Publication)
 	framing.Number(c, &k.Seq)
-	c.Flags(&k.First, &k.Last, &k.Key, &k.Preamble, &k.Alone, &k.Deaf, &k.Disposable)
-	framing.Number(c, &k.Track)
+	place, extended := placeOf(k), k.Codecs != 0 || k.Reach != 0
+	c.Flags(&place.first, &k.Last, &k.Key, &k.Preamble, &k.Alone, &k.Deaf, &k.Disposable,
+		&place.hiddenFirst, &place.hidden[0], &place.hidden[1], &place.hidden[2], &k.Middle, &extended)
+	if framing.Number(c, &place.track); c.Reading() {
+		c.Require(place.apply(k))
+	}
 	framing.Number(c, &k.Codec)
 	framing.Number(c, &k.Position)
 	framing.Number(c, &k.Width)
@@ -47,8 +54,15 @@ func (k *Chunk) code(c *framing.Coder) {
 	framing.Number(c, &k.Skew)
 	framing.Number(c, &k.Slip)
 	c.Require(c.More())
-	c.Bytes(&k.Payload, media.MaxPayload)
-	c.Require(k.Track < media.Tracks && k.Layers <= media.MaxLayers && min(k.Skew, k.Slip) >= 0 && max(k.Skew, k.Slip) <= media.MaxSkew)
+	if c.Bytes(&k.Payload, media.MaxPayload); !c.Reading() {
+		written := c.Written()
+		k.Payload = written[len(written)-len(k.Payload) : len(written) : len(written)]
+	}
+	if extended {
+		framing.Number(c, &k.Codecs)
+		framing.Number(c, &k.Reach)
+	}
+	c.Require(k.Reach <= media.MaxReach && k.Layers <= media.MaxLayers && min(k.Skew, k.Slip) >= 0 && max(k.Skew, k.Slip) <= media.MaxSkew)
 }
 
 // ParseChunk reads an encoded chunk, and keeps data.
@@ -78,12 +92,12 @@ func Cut(publication PublicationID, first repair.Seq, frame *media.Frame) []Chun
 		*k = Chunk{
 			Publication: publication, Seq: first + repair.Seq(i), First: i == 0, Last: i == len(chunks)-1,
 			Track: frame.Track, Codec: frame.Codec, Position: frame.Position, Key: frame.Key, Preamble: frame.Preamble, Disposable: frame.Disposable,
+			Middle: frame.Middle, Reach: frame.Reach, Codecs: frame.Codecs,
 			Width: frame.Width, Height: frame.Height, Layers: frame.Layers, Skew: frame.Skew, Slip: frame.Slip, Alone: frame.Alone, Deaf: frame.Deaf, Payload: payload,
 		}
 		c := framing.Appending(append(make([]byte, 0, maxHeader+len(payload)), tagChunk))
 		k.code(&c)
 		k.encoded = c.Written()
-		k.Payload = k.encoded[len(k.encoded)-len(payload):]
 		largest = max(largest, len(k.encoded))
 	}
 	for i := range chunks {
@@ -98,6 +112,7 @@ func Cut(publication PublicationID, first repair.Seq, frame *media.Frame) []Chun
 func (k *Chunk) Frame() *media.Frame {
 	return &media.Frame{
 		Track: k.Track, Codec: k.Codec, Position: k.Position, Key: k.Key, Preamble: k.Preamble, Disposable: k.Disposable,
+		Middle: k.Middle, Reach: k.Reach, Codecs: k.Codecs,
 		Width: k.Width, Height: k.Height, Layers: k.Layers, Skew: k.Skew, Slip: k.Slip, Alone: k.Alone, Deaf: k.Deaf,
 	}
 }

@@ -77,7 +77,7 @@ type Offer struct {
 	After media.Position
 }
 
-// Keys are a publication's latest samples, by track, from which origins measure a standby's trail. One without a digest has not come.
+// Keys are a publication's latest samples, one for each track, from which origins measure a standby's trail. One without a digest has not come.
 type Keys [media.Tracks]Key
 
 // Key identifies a sample.
@@ -89,7 +89,11 @@ type Key struct {
 // code gives positions from the publication's newest, which takes fewer bytes.
 func (keys *Keys) code(c *framing.Coder, newest media.Position) {
 	c.Group(func(c *framing.Coder) {
-		for i := range keys {
+		count := len(keys)
+		for !c.Reading() && count > int(audioTrack)+1 && keys[count-1].Digest == 0 {
+			count--
+		}
+		for i := range count {
 			k := &keys[i]
 			if framing.Number(c, &k.Digest); k.Digest != 0 {
 				back := newest - k.Position
@@ -285,7 +289,18 @@ func (w *KeyframeRequest) code(c *framing.Coder) {
 	framing.Number(c, &w.Publication)
 	framing.Number(c, &w.Layer)
 	framing.Number(c, &w.From)
-	c.Require(w.Layer < media.MaxLayers)
+	c.Require(w.Layer < media.VideoTracks)
+}
+
+// writeRequests gives those for slots that protocol 5 lacks a tag of their own, since its nodes would refuse the whole report.
+func writeRequests(w *framing.Writer, requests []KeyframeRequest) {
+	for i, request := range requests {
+		tag := tagKeyframeRequest
+		if request.Layer >= media.MaxLayers {
+			tag = tagHighKeyframeRequest
+		}
+		framing.WriteItems(w, tag, requests[i:i+1], (*KeyframeRequest).code)
+	}
 }
 
 // Load is one edge's occupancy.

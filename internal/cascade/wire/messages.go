@@ -171,7 +171,7 @@ func (r *Report) write(w *framing.Writer) {
 	if r.Late > 0 {
 		framing.WriteItems(w, tagLate, []time.Duration{r.Late}, codeAge)
 	}
-	framing.WriteItems(w, tagKeyframeRequest, r.KeyframeRequests, (*KeyframeRequest).code)
+	writeRequests(w, r.KeyframeRequests)
 	r.writeItems(w)
 	framing.WriteItems(w, tagAudience, r.Audiences, codeAudience)
 	framing.WriteItems(w, tagOnAir, r.OnAir, (*OnAir).code)
@@ -184,7 +184,7 @@ func (r *Report) read(c *framing.Coder, tag byte) {
 	switch tag {
 	case tagLate:
 		c.Group(func(c *framing.Coder) { codeAge(&r.Late, c) })
-	case tagKeyframeRequest:
+	case tagKeyframeRequest, tagHighKeyframeRequest:
 		framing.ReadItem(c, &r.KeyframeRequests, (*KeyframeRequest).code)
 	case tagWant, tagResume, tagPattern:
 		r.readItem(c, tag)

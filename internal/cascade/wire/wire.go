@@ -50,6 +50,7 @@ const (
 	tagLate
 	tagResume
 	tagPattern
+	tagHighKeyframeRequest
 )
 
 var (

@@ -26,7 +26,7 @@ func (d doubt) skipTo(f *Frame) media.Position { return d.slip + max(d.skew, f.S
 // doubtAt returns the doubt of a viewer that is to open on a slot, and whose last frame was at the cursor's position, on whichever layer.
 // A layer's slip counts only on another layer, and its skew only on itself, or if it has stopped and the others no longer allow for it.
 func (c *Cursor) doubtAt(now mono.Time, slot media.TrackID) (d doubt) {
-	for _, layer := range c.publication.Layers() {
+	for _, layer := range c.publication.allLayers() {
 		f, own := layer.reaching(c.position), layer.slot == slot
 		if f != nil && (own || !layer.Running(now)) {
 			d.skew = max(d.skew, f.Skew)
@@ -68,7 +68,7 @@ func (c *Cursor) change(now mono.Time, pending *Frame, lagging bool) (key *Frame
 
 // anyKey is for a viewer whose layer has stopped. It returns the lowest running layer's keyframe, once the target has shown that it has none there.
 func (c *Cursor) anyKey(now mono.Time) (*Track, *Frame) {
-	for _, layer := range c.publication.Layers() {
+	for _, layer := range c.Layers() {
 		if key := c.keyOf(layer); key != nil && layer.Running(now) && (c.target == nil || !c.target.Running(now) || !trails(now, key, c.target)) {
 			return layer, key
 		}
@@ -129,7 +129,7 @@ func (c *Cursor) tooSoon(now mono.Time, layer *Track) bool {
 
 // openingSkip is skipTo for a viewer without a layer. It is not known on which it saw this publication, if it did.
 func (c *Cursor) openingSkip(now mono.Time, f *Frame) media.Position {
-	if !slices.ContainsFunc(c.publication.Layers(), func(layer *Track) bool { return layer.opening <= c.position }) {
+	if !slices.ContainsFunc(c.publication.allLayers(), func(layer *Track) bool { return layer.opening <= c.position }) {
 		return 0
 	}
 	return max(c.doubt.skipTo(f), c.doubtAt(now, f.Track).skipTo(f))

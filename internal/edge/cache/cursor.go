@@ -55,9 +55,8 @@ type Cursor struct {
 	guarded  bool      // nor a keyframe that has come since the lease was renewed
 	cutOff   bool      // nor any keyframe
 
-	hurried  bool // it has yet to ask for the keyframe that someone is waiting for
-	thinning bool // it has been told to pass over disposable frames
-	short    bool // it does so because its viewer is falling behind on a layer that is too much
+	hurried bool // it has yet to ask for the keyframe that someone is waiting for
+	thinner
 
 	position media.Position        // of the last frame taken
 	doubt    doubt                 // and its doubt
@@ -75,6 +74,8 @@ type Cursor struct {
 
 	handOver media.Position // another edge sends from the first keyframe after this
 	stop     media.Position // that keyframe
+
+	chooser
 }
 
 // NewCursor returns a cursor at the cached group, or at the first keyframe after a timestamp.
@@ -99,6 +100,7 @@ func (c *Cursor) Follow() {
 		c.former = former{c.track.key.Load()}
 	}
 	c.target, c.track, c.inside, c.guarded, c.doubt = nil, nil, false, false, doubt{}
+	c.stopped, c.silent = 0, 0
 	clear(c.unseen[:])
 	if c.handOver != forever { // that position means nothing in another publication
 		c.handOver, c.stop = beginning, beginning
@@ -111,13 +113,8 @@ func (c *Cursor) Publication() *Publication { return c.publication }
 // Layer returns the layer being sent, or nil.
 func (c *Cursor) Layer() *Track { return c.track }
 
-// Rank returns the place of that layer among the publication's, or -1.
-func (c *Cursor) Rank() int {
-	if c.track == nil {
-		return -1
-	}
-	return slices.Index(c.publication.Layers(), c.track)
-}
+// Rank returns the place of that layer in the viewer's ladder, or -1.
+func (c *Cursor) Rank() int { return RankIn(c.Layers(), c.track) }
 
 // Target returns the layer last aimed at, or nil.
 func (c *Cursor) Target() *Track { return c.target }
@@ -147,7 +144,7 @@ func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
 		return nil, 0
 	}
 	track, f := c.choose(now)
-	if f == nil || f.Key && c.Unordered() || c.withholds(f) || c.beyondHandOver(now, f) {
+	if f == nil || f.needs(c.lacked) || f.Key && c.Unordered() || c.withholds(f) || c.beyondHandOver(now, f) {
 		return nil, 0
 	}
 	c.take(now, track, f)
@@ -192,16 +189,18 @@ func (c *Cursor) lag(f *Frame) media.Position { return c.track.newest.Load().Pos
 
 // opening finds a keyframe to start at: the successor's, the target's, or else that of the lowest layer which has one.
 func (c *Cursor) opening(now mono.Time) (*Track, *Frame) {
-	layers, age := c.publication.Layers(), now.Sub(mono.Time(c.publication.began.Load()))
-	if c.begun && age < layersWithin || age < heldLayersWithin && len(layers) < c.publication.offered() && c.former.below(layers) {
+	all, layers, age := c.publication.allLayers(), c.Layers(), now.Sub(mono.Time(c.publication.began.Load()))
+	if c.begun && age < layersWithin || age < heldLayersWithin && len(all) < c.publication.offered() && (c.former.below(layers) || c.choosesForGood()) {
 		return nil, nil
 	}
 	seen := c.position
 	if !c.inside {
-		seen = c.former.seenUpTo(seen, c.publication, layers)
+		seen = c.former.seenUpTo(seen, c.publication, all)
 	}
 	if rank := slices.Index(layers, c.target); c.capped && rank >= 0 {
 		layers = layers[:rank+1]
+	} else if all := c.decodable(); c.decoder.Switches && seen != beginning && len(all) > len(layers) {
+		layers = slices.Concat(layers, all) // its last edge may have stopped at a keyframe of any of these
 	}
 	for _, choice := range [...][]*Track{{c.former.successor(layers), c.target}, layers} {
 		for _, layer := range choice {
@@ -247,7 +246,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 		}
 	}
 	if f.Key {
-		c.begun, c.name = true, f.Publication.Name
+		c.begun, c.name, c.codec, c.lacked = true, f.Publication.Name, f.Codec, 0
 		c.noteSkip(f)
 	}
 	if c.vital(f.Frame) {
@@ -257,7 +256,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	c.stamp += (c.stamp ^ f.Position) & 1 // so that it is even, as positions are
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())
 	c.caughtUp = !c.restamp && c.caughtUp || newest.Position-f.Position <= media.Ticks(burst) || f.Key && f.Position > c.joined
-	c.doubt = doubtOf(f)
+	c.doubt, c.taken = doubtOf(f), f.number
 	c.track, c.former, c.next, c.position, c.restamp, c.skipping = track, former{}, f.number+1, f.Position, false, false
 }
 

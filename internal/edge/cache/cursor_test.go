@@ -379,7 +379,7 @@ func TestAViewerWhoIsLetInLateInALongGroupSeesAllOfIt(t *testing.T) {
 		s := newShow(t, &layerPlan{period: 1 << 30})
 		s.run(maxFrames - before)
 		s.Publication(game).Layers()[0].newest.Load().Deaf = true
-		if !s.Publication(game).Startable() {
+		if !Startable(s.Publication(game).Layers()) {
 			continue
 		}
 		admitted++

@@ -42,7 +42,7 @@ func (c *Cursor) beyondHandOver(now mono.Time, f *Frame) bool {
 		return false
 	}
 	unsure := false
-	for _, layer := range c.publication.Layers() {
+	for _, layer := range c.decodable() {
 		// Even a layer that has stopped may come back with the keyframe, until another has brought one.
 		unsure = unsure || trails(now, f, layer) && (layer.Running(now) || c.stop == forever)
 		// The next edge skips a keyframe's own skew at least.

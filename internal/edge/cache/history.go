@@ -34,7 +34,7 @@ func (s *Store) remember(p *Publication) {
 	}
 	h := p.history
 	h.earlier = slices.Concat(h.earlier[max(len(h.earlier)+1-maxEarlier, 0):], []earlier{{p.name, p.newestPosition(), p.lead}})
-	if len(p.Layers()) > 0 {
+	if len(p.allLayers()) > 0 {
 		h.backlog = p.backlog()
 	}
 	s.histories = slices.DeleteFunc(s.histories, func(old history) bool { return old.stream == h.stream })

@@ -23,7 +23,20 @@ type Place struct {
 	Parked bool
 	// Guarded says that it sends no keyframe until they have granted a renewal which it sent after that came.
 	Guarded bool
+	// Codec is that of the last keyframe that the viewer was sent, or zero.
+	Codec media.Codec
+	// Lacks is set if the viewer has gone without a middle frame since then. Last is nil in that case, so that release 0.7.1 waits for a keyframe.
+	Lacks *Lack `codec:",omitempty"`
 }
+
+// Lack is the last video frame of a viewer who lacks middle frames of its group.
+type Lack struct {
+	Last FrameID
+	Ago  int64 // how many frames of the track before that one the latest of those is
+}
+
+// ForgetLast is for a viewer who may not have all of its last frame.
+func (p *Place) ForgetLast() { p.Last, p.Lacks = nil, nil }
 
 // FrameID names a video frame within its publication, at every edge.
 type FrameID struct {
@@ -69,7 +82,7 @@ func (r Recent) find(track *Track, last *Frame) (frames []*media.Frame, timestam
 			frames, timestamps = append(frames, f.Frame), append(timestamps, r.Timestamps[len(frames)])
 		case len(earlier) > 0 && earlier[0].Position == uint32(f.Position):
 			frames, timestamps, earlier = append(frames, f.Frame), append(timestamps, earlier[0].Timestamp), earlier[1:]
-		case len(earlier) == 0 || !f.Disposable:
+		case len(earlier) == 0 || !f.Disposable && !f.Middle:
 			return frames, timestamps
 		}
 		if f.Key {
@@ -89,14 +102,18 @@ func (c *Cursor) Followed() media.PublicationName {
 
 // Place returns that of the cursor and of its stream's audio, which may be nil.
 func (c *Cursor) Place(audio *AudioCursor) Place {
-	place, reached := Place{After: c.after, Name: c.Followed(), Parked: c.parked, Guarded: c.guarded}, max(c.stamp, c.position)
+	place, reached := Place{After: c.after, Name: c.Followed(), Parked: c.parked, Guarded: c.guarded, Codec: c.codec}, max(c.stamp, c.position)
 	if c.begun {
 		place.Seen = media.Sighting{Name: c.name, Timestamp: uint32(c.stamp + c.shift)}
 	} else if c.lastSent != nil { // it is handed on before this edge has sent any video
-		place.Name, place.Seen, place.Heard, place.Last = c.migrated.Name, c.migrated.Seen, c.migrated.Heard, c.lastSent
+		place.Name, place.Seen, place.Heard, place.Last, place.Lacks = c.migrated.Name, c.migrated.Seen, c.migrated.Heard, c.migrated.Last, c.migrated.Lacks
 	}
 	if c.track != nil && !c.skipping {
-		place.Last = &FrameID{c.track.slot, uint32(c.position)}
+		if last := (FrameID{c.track.slot, uint32(c.position)}); c.lacked == 0 {
+			place.Last = &last
+		} else {
+			place.Lacks = &Lack{last, max(c.taken-c.lacked, 0)}
+		}
 	}
 	if audio != nil && audio.position != beginning {
 		place.Heard = media.Sighting{Name: audio.name, Timestamp: (audio.position + c.shift).Timestamp(media.Opus)}
@@ -114,13 +131,15 @@ func (c *Cursor) Place(audio *AudioCursor) Place {
 // Unless that edge has handed the session over, its place is some seconds old, and it may have sent any frame until then.
 func MigratedCursor(stoppedAt mono.Time, store *Store, id media.StreamID, place Place, handedOver bool) Cursor {
 	if !handedOver {
-		place = Place{After: place.After, Name: place.Name, Parked: place.Parked, Guarded: place.Guarded}
+		place = Place{After: place.After, Name: place.Name, Parked: place.Parked, Guarded: place.Guarded, Codec: place.Codec}
 	}
 	place.Guarded = place.Guarded && !handedOver // its stop was not the end of a lease
 	c := NewCursor(stoppedAt, store, id, place.After)
 	unknown := media.Sighting{Name: media.UnknownPublication}
 	c.Recall(cmp.Or(place.Seen, unknown), cmp.Or(place.Heard, unknown))
-	c.migrated, c.lastSent = &place, place.Last
+	if c.migrated, c.lastSent, c.codec = &place, place.Last, place.Codec; place.Lacks != nil {
+		c.lastSent = &place.Lacks.Last
+	}
 	return c
 }
 
@@ -132,7 +151,7 @@ func (c *Cursor) Continue(now mono.Time, recent Recent) (sent []*media.Frame, ti
 	if id == nil || !c.placed() || c.publication == nil {
 		return nil, nil, id == nil
 	}
-	layers := c.publication.Layers()
+	layers := c.decodable()
 	i := slices.IndexFunc(layers, func(layer *Track) bool { return layer.slot == id.Slot })
 	if i < 0 || !c.continues() {
 		c.lastSent = nil
@@ -149,6 +168,9 @@ func (c *Cursor) Continue(now mono.Time, recent Recent) (sent []*media.Frame, ti
 	c.track, c.target, c.next, c.name, c.doubt = track, track, last.number+1, c.seen.Name, doubtOf(last)
 	c.position, c.stamp = position, (position+c.shift).Nearest(c.seen.Timestamp)-c.shift
 	c.begun, c.inside, c.restamp, c.joined = true, true, false, position
+	if c.taken, c.codec = last.number, last.Codec; c.migrated.Lacks != nil {
+		c.lacked = max(last.number-c.migrated.Lacks.Ago, 1)
+	}
 	sent, timestamps = recent.find(track, last)
 	return sent, timestamps, true
 }
@@ -172,10 +194,10 @@ func (c *Cursor) needsNoKeyframe(now mono.Time, layer *Track) bool {
 // MissedKeyframe reports whether a migrated cursor must pass over a keyframe that came as the last edge
 // failed, while the sender takes no requests and its next is far off. Only the viewer knows whether it has had that one.
 func (c *Cursor) MissedKeyframe() bool {
-	if c.begun || c.migrated == nil || c.migrated.Parked || c.migrated.Seen.Name != 0 || c.publication == nil || len(c.publication.Layers()) == 0 {
+	if c.begun || c.migrated == nil || c.migrated.Parked || c.migrated.Seen.Name != 0 || len(c.Layers()) == 0 {
 		return false
 	}
-	layer := cmp.Or(c.target, c.publication.Layers()[0])
+	layer := cmp.Or(c.target, c.Layers()[0])
 	key, wait := layer.key.Load(), layer.untilKeyframe()
 	if key == nil || !layer.newest.Load().Deaf || wait > 0 && wait <= answerWithin || c.came.Sub(key.arrived) >= lease.Term {
 		return false

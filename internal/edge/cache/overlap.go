@@ -14,17 +14,17 @@ const stoppedBacklog = 5 * media.Second / 2
 
 // backlog is how far the layers of a publication were behind its newest picture as it ended.
 type backlog struct {
-	bySlot    [media.MaxLayers]media.Position
+	bySlot    [media.VideoTracks]media.Position
 	offered   int            // the number of layers
 	inherited media.Position // what a short publication had yet to make up of the one before it
 }
 
 // unknownBacklog allows for layers a second apart, at an edge that has had no earlier publication.
-var unknownBacklog = backlog{bySlot: [media.MaxLayers]media.Position{media.Second, media.Second, media.Second}}
+var unknownBacklog = backlog{bySlot: [media.VideoTracks]media.Position(slices.Repeat([]media.Position{media.Second}, media.VideoTracks))}
 
 // backlog is for the writer to call when the publication ends.
 func (p *Publication) backlog() backlog {
-	b, layers := backlog{offered: p.offered()}, p.Layers()
+	b, layers := backlog{offered: p.offered()}, p.allLayers()
 	for _, layer := range layers {
 		last := layer.newest.Load()
 		b.bySlot[layer.slot] = min(max(p.pictured-last.Position, layer.lateBy()), layer.lateBy()+stoppedBacklog) + last.Skew

@@ -11,12 +11,12 @@ import (
 
 // Publication is what the edge has of one sender's session.
 type Publication struct {
-	tracks [media.Tracks]Track
-	layers atomic.Pointer[[]*Track] // lowest first; replaced, never changed
-	told   atomic.Int32             // how many layers the sender offered; zero if its origin does not say
-	alone  atomic.Bool              // it is sound without a picture
-	over   atomic.Bool
-	began  atomic.Int64 // when its first picture came
+	tracks  [media.Tracks]Track
+	ladders atomic.Pointer[ladders] // replaced, never changed
+	told    atomic.Int32            // how many layers the sender offered in all; zero if its origin does not say
+	alone   atomic.Bool             // it is sound without a picture
+	over    atomic.Bool
+	began   atomic.Int64 // when its first picture came
 
 	newest atomic.Int64 // the highest position on any track
 	liveAt atomic.Int64 // when the origin had the latest frame
@@ -40,12 +40,24 @@ func newPublication(h history) *Publication {
 	for i := range p.tracks {
 		p.tracks[i].slot = media.TrackID(i)
 	}
-	p.layers.Store(new([]*Track))
+	p.ladders.Store(new(ladders))
 	return p
 }
 
-// Layers returns the video layers that have had a keyframe, lowest first. The caller must not change it.
-func (p *Publication) Layers() []*Track { return *p.layers.Load() }
+// Layers returns the layers that have had a keyframe, lowest first, of the codec that takes the most bits.
+// It stands for the stream where no viewer is known. The caller must not change it.
+func (p *Publication) Layers() []*Track { return p.ladders.Load().dearest }
+
+// LayersFor is Layers for a new viewer.
+func (p *Publication) LayersFor(d Decoder) []*Track {
+	return p.ladders.Load().choose(&chooser{decoder: d})
+}
+
+// Codecs returns those in which the sender has layers. It is empty until a keyframe has come.
+func (p *Publication) Codecs() media.Codecs { return p.ladders.Load().codecs }
+
+// allLayers returns those of every codec, lowest first.
+func (p *Publication) allLayers() []*Track { return p.ladders.Load().all }
 
 // Audio returns the sound track, which may be empty.
 func (p *Publication) Audio() *Track { return &p.tracks[media.Audio] }
@@ -56,9 +68,9 @@ func (p *Publication) SoundOnly() bool { return p.alone.Load() }
 // AwaitsPicture reports whether the sender of sound alone has offered a picture too.
 func (p *Publication) AwaitsPicture() bool { return p.SoundOnly() && p.told.Load() > 0 }
 
-// Startable reports whether a new viewer can have a picture in time: a keyframe is at hand, or the sender makes one when asked.
-func (p *Publication) Startable() bool {
-	return slices.ContainsFunc(p.Layers(), func(layer *Track) bool {
+// Startable reports whether a new viewer can have a picture from some layers in time: a keyframe is at hand, or the sender makes one when asked.
+func Startable(layers []*Track) bool {
+	return slices.ContainsFunc(layers, func(layer *Track) bool {
 		return layer.key.Load() != nil && !layer.cramped.Load() || !layer.newest.Load().Deaf
 	})
 }
@@ -107,25 +119,12 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 	}
 	if f.Key {
 		p.began.CompareAndSwap(0, int64(now))
-		p.told.Store(int32(f.Layers))
-		p.rank()
+		ladders := newLadders(p, f.Codecs)
+		p.told.Store(int32(ladders.offered(f)))
+		p.ladders.Store(ladders)
 		p.alone.Store(false)
 	}
-	for _, layer := range p.Layers() {
+	for _, layer := range p.allLayers() {
 		layer.compare(now, f.Position)
 	}
-}
-
-// rank orders the layers by what they carry: their size, then their bitrate.
-func (p *Publication) rank() {
-	var layers []*Track
-	for i := range media.MaxLayers {
-		if p.tracks[i].end.Load() > 0 {
-			layers = append(layers, &p.tracks[i])
-		}
-	}
-	slices.SortStableFunc(layers, func(a, b *Track) int {
-		return cmp.Or(cmp.Compare(a.pixels, b.pixels), cmp.Compare(a.Rate(), b.Rate()))
-	})
-	p.layers.Store(&layers)
 }

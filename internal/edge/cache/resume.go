@@ -39,7 +39,7 @@ type resumption struct {
 	parked   bool     // it takes no frame, and the edge's backups may count on that
 	lastSent *FrameID // that edge's last video frame, until Continue has found it or given it up
 
-	unseen [media.MaxLayers]bool // the slots that were too far short of the mover's timestamp for it to have come from them
+	unseen [media.VideoTracks]bool // the slots that were too far short of the mover's timestamp for it to have come from them
 }
 
 // Recall tells a new cursor of the last video and audio frames that its viewer has played elsewhere. Either may be zero.
@@ -78,7 +78,7 @@ func (c *Cursor) placed() bool {
 	case c.heard.Name == 0:
 		audio = video
 	}
-	for _, layer := range p.Layers() {
+	for _, layer := range p.allLayers() {
 		c.unseen[layer.slot] = sawThis && !c.continues() && after-layer.newest.Load().Position > maxLead
 	}
 	c.position, c.resumed, c.unplaced = max(after, video), max(after, audio), false
@@ -104,7 +104,7 @@ func (p *Publication) owns(after media.Position, vouched bool) bool {
 	if slices.ContainsFunc([]media.Position{after, after - handOverLead, after - media.GuessedLead}, p.history.stamps.has) {
 		return true
 	}
-	return vouched && !slices.ContainsFunc(p.Layers(), func(layer *Track) bool {
+	return vouched && !slices.ContainsFunc(p.allLayers(), func(layer *Track) bool {
 		next := layer.reaching(after - media.GuessedLead)
 		return next != nil && layer.at(next.number-1) != nil
 	})
@@ -181,7 +181,7 @@ func (p *Publication) since(name media.PublicationName) (end, lead media.Positio
 // Nobody knows how far that will get, so any keyframe might repeat a picture. The viewer must stop that session and ask again.
 func (c *Cursor) Unordered() bool {
 	p := c.publication
-	return c.seen.Age == media.StillPlaying && !c.begun && p != nil && len(p.Layers()) > 0 && p.name != c.seen.Name
+	return c.seen.Age == media.StillPlaying && !c.begun && p != nil && len(p.allLayers()) > 0 && p.name != c.seen.Name
 }
 
 // locate returns the position of a viewer's timestamp that lies near a given one. The viewer's last edge may not have shifted it.

@@ -31,13 +31,13 @@ func TestThinningBeginsAndEndsWithoutAKeyframe(t *testing.T) {
 	s := newShow(t, layered(1000, 2)...)
 	w := s.join(nil)
 	s.run(21, w)
-	w.Thin(true)
+	w.Thin(DropDisposable)
 	s.run(40, w)
 	if got := len(w.frames); got != 21+20 || w.disposed(21) != 0 || w.KeyframeRequest(s.now) != nil {
 		t.Fatalf("it took %d of 40 frames, and %d disposable ones", got-21, w.disposed(21))
 	}
 	w.requireLive(0)
-	w.Thin(false)
+	w.Thin(KeepAll)
 	if s.run(20, w); len(w.frames) != 41+20 {
 		t.Errorf("afterwards it took %d of 20 frames", len(w.frames)-41)
 	}
@@ -48,7 +48,7 @@ func TestAThinnedStartFromTheCacheCatchesUp(t *testing.T) {
 	s := newShow(t, layered(600, 2)...)
 	s.run(300)
 	w := s.join(nil)
-	w.Thin(true)
+	w.Thin(DropDisposable)
 	if s.run(161, w); instant(w.frames[0]) != 0 || len(w.frames) != 231 {
 		t.Errorf("it took %d frames from number %d", len(w.frames), instant(w.frames[0]))
 	}
@@ -58,7 +58,7 @@ func TestAThinnedStartFromTheCacheCatchesUp(t *testing.T) {
 func TestThePictureRestsOnItsLastFrameThoughThatIsDisposable(t *testing.T) {
 	s := newShow(t, layered(1000, 2)...)
 	w := s.join(nil)
-	w.Thin(true)
+	w.Thin(DropDisposable)
 	if s.run(20, w); instant(w.last()) != 18 {
 		t.Fatalf("frame %d did not wait for its successor", instant(w.last()))
 	}
@@ -71,7 +71,7 @@ func TestThinningFreezesNoPicture(t *testing.T) {
 	for name, plan := range map[string]layerPlan{"no references": {period: 200, references: 200}, "slides": {period: 200, references: 20, every: 10}} {
 		s := newShow(t, &plan)
 		w := s.join(nil)
-		w.Thin(true)
+		w.Thin(DropDisposable)
 		for range 300 {
 			s.run(1, w)
 			if stood := time.Duration(s.frame-1-instant(w.last())) * frameTime; stood > max(longestThinnedGap.Duration(), time.Duration(plan.every-1)*frameTime) {
@@ -91,7 +91,7 @@ func TestAViewerThatFallsBehindThinsBeforeItSkips(t *testing.T) {
 		target  int
 		transit time.Duration
 		frames  int // of ten
-	}{{2, thinFrom + time.Millisecond, 10}, {1, thinFrom, 10}, {1, thinFrom + time.Millisecond, 5}, {1, 0, 10}} {
+	}{{2, thinFrom, 10}, {2, thinFrom + time.Millisecond, 5}, {1, thinFrom, 10}, {1, thinFrom + time.Millisecond, 5}, {1, 0, 10}} {
 		w.aim(c.target)
 		before := len(w.frames)
 		for range 10 {
@@ -112,9 +112,9 @@ func TestAnHeirKnowsWhichFramesWereSent(t *testing.T) {
 		s.run(50, w)
 		w.frames = nil
 		s.run(4, w)
-		w.Thin(true)
+		w.Thin(DropDisposable)
 		s.run(thinnedUntil-4, w)
-		w.Thin(false)
+		w.Thin(KeepAll)
 		s.run(20-thinnedUntil, w)
 		sent, timestamps := slices.Clone(w.frames), make([]uint32, len(w.frames))
 		slices.Reverse(sent)
@@ -157,10 +157,10 @@ func TestThinningKeepsEveryReferenceThroughChangesAndMigrations(t *testing.T) {
 				w.Cursor = new(MigratedCursor(s.now, &s.Store, game, w.Place(nil), random.IntN(2) == 0))
 				w.Follow()
 			}
-			w.Thin(random.IntN(2) == 0)
+			w.Thin(Thinning(random.IntN(3)))
 			tick(random.IntN(30))
 		}
-		w.Thin(false)
+		w.Thin(KeepAll)
 		tick(5) // a hand-over aims at the layer that it continues
 		w.aim(1)
 		tick(200)

@@ -63,6 +63,7 @@ type Track struct {
 	behind   atomic.Int64          // by how much, meanwhile
 	late     atomic.Int64          // by how much it always trails the quickest layer
 	gap      atomic.Int64          // between the last two frames, up to slowestFrames
+	pixels   atomic.Int64          // of its latest keyframe
 	meter.Traffic
 	nextKey atomic.Int64 // where the next keyframe will be, if the shorter of the last two groups sets the period
 	offBeat atomic.Bool  // the last two groups differ, so the latest keyframe may have been asked for
@@ -71,7 +72,7 @@ type Track struct {
 	transit meter.Delay
 	first   int64
 	bytes   int
-	pixels  int
+	told    int // how many layers its latest keyframe said that its codec has
 	trailed recent.Least[media.Position]
 	group   media.Position // between the last two keyframes
 }
@@ -163,7 +164,8 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 	// Readers rely on this order: a layer that they see drawn level has shown its keyframe.
 	t.ring[f.number%maxFrames].Store(f)
 	if f.Key {
-		t.pixels = int(f.Width) * int(f.Height)
+		t.pixels.Store(int64(f.Width) * int64(f.Height))
+		t.told = int(f.Layers)
 		if last := t.key.Swap(f); last != nil {
 			// One long group may only mean that nobody asked for a keyframe meanwhile.
 			group := f.Position - last.Position

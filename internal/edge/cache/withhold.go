@@ -63,7 +63,7 @@ func (c *Cursor) AwaitsRenewal() (waits bool) {
 	if !c.guarded || c.cutOff {
 		return false
 	}
-	for _, layer := range c.publication.Layers() {
+	for _, layer := range c.publication.allLayers() {
 		key := layer.key.Load()
 		waits = waits || key != nil && c.withholds(key)
 	}
@@ -82,7 +82,7 @@ func (c *Cursor) unsent(key *Frame) bool {
 // sentBeforeFailure returns a position that covers all the video which the last edge may have sent.
 func (c *Cursor) sentBeforeFailure() media.Position {
 	last := beginning
-	for _, layer := range c.publication.Layers() {
+	for _, layer := range c.publication.allLayers() {
 		covered := lastBefore(c.came, layer)
 		if key := layer.key.Load(); c.unsent(key) {
 			covered = min(covered, key.Position-media.SameInstant-1)

@@ -18,12 +18,31 @@ const (
 
 // Traffic measures what a track carries. One goroutine adds frames, and any may read the figures. The zero value is ready.
 type Traffic struct {
-	rate, packetRate atomic.Int64
-	rise             riseMeter
-	group            groupMeter
+	rate, packetRate   atomic.Int64
+	disposable, middle share
+	rise               riseMeter
+	group              groupMeter
 
 	interval            media.Position // between the last two frames, as counted
 	bits, packets, span float64        // decaying sums; span is in seconds
+}
+
+// share is the part of a track's rate that some of its frames take.
+type share struct {
+	bits float64 // a decaying sum
+	rate atomic.Int64
+}
+
+func (s *share) add(bits float64, counts bool, keep, span float64) {
+	if s.bits *= keep; counts {
+		s.bits += bits
+	}
+	s.rate.Store(int64(s.bits / span))
+}
+
+// UpperRates returns the parts of Rate that disposable frames take, and those of the middle temporal level.
+func (t *Traffic) UpperRates() (disposable, middle int) {
+	return int(t.disposable.rate.Load()), int(t.middle.rate.Load())
 }
 
 // Rate returns the recent payload rate in bit/s.
@@ -58,5 +77,7 @@ func (t *Traffic) Measure(f *media.Frame, gap media.Position) {
 	t.span = t.span*keep + t.interval.Duration().Seconds()
 	const shortest = 0.25 // seconds; a lone keyframe then stands for about its layer's rate
 	t.rate.Store(int64(t.bits / max(t.span, shortest)))
+	t.disposable.add(float64(8*f.Size()), f.Disposable, keep, max(t.span, shortest))
+	t.middle.add(float64(8*f.Size()), f.Middle, keep, max(t.span, shortest))
 	t.packetRate.Store(int64(t.packets/max(t.span, shortest) + 0.5))
 }

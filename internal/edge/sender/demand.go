@@ -81,7 +81,7 @@ func (d *demand) state(streams []stream, budget int) {
 	for i := range streams {
 		s := &streams[i]
 		p := s.frames.Publication()
-		if p == nil || len(p.Layers()) == 0 && !p.SoundOnly() || s.muted && s.soundOnly() {
+		if p == nil || len(s.frames.Layers()) == 0 && !p.SoundOnly() || s.muted && s.soundOnly() {
 			continue
 		}
 		var sound overload.Rate
@@ -97,7 +97,7 @@ func (d *demand) state(streams []stream, budget int) {
 			payload, lowest = payload+p.Audio().Rate(), lowest+p.Audio().Rate()
 			continue
 		}
-		layers := p.Layers()
+		layers := s.frames.Layers()
 		top := min(s.wanted, len(layers)-1)
 		payload, lowest = payload+layers[top].Rate(), lowest+layers[0].Rate()
 		trueSize = trueSize.Plus(Tariff{}.Track(layers[0], 0))

@@ -24,7 +24,7 @@ func (tx *Sender) Detail(now mono.Time, limits Limits) (detail audience.Detail) 
 		s := &tx.streams[i]
 		described := audience.Stream{Name: s.id.Stream, Layer: -1, Why: audience.NotLive}
 		if p := s.frames.Publication(); p != nil && tx.link != nil {
-			described.Layer, described.Layers = s.frames.Rank(), len(p.Layers())
+			described.Layer, described.Layers = s.frames.Rank(), len(s.frames.Layers())
 			described.Why = tx.explainLayer(now, s, described.Layer, described.Layers, limits)
 		}
 		if s == tx.main() {

@@ -109,7 +109,7 @@ func (tx *Sender) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, 
 func (tx *Sender) noteLimit(now mono.Time, main *stream, limits Limits) {
 	limit := int32(-1)
 	if p := main.frames.Publication(); p != nil {
-		limit = int32(slices.Index(audience.Limits[:], tx.explainLayer(now, main, main.frames.Rank(), len(p.Layers()), limits)))
+		limit = int32(slices.Index(audience.Limits[:], tx.explainLayer(now, main, main.frames.Rank(), len(main.frames.Layers()), limits)))
 	}
 	if limit != tx.health.limit.Load() {
 		tx.health.limit.Store(limit)

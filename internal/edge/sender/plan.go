@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -82,17 +81,16 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	yields := now.Sub(tx.arrival.Since) < yieldFor && tx.shared.JoinsWait(now)
 	for i := range tx.streams {
 		s := &tx.streams[i]
+		s.frames.ReviewLadder(now)
 		layers := s.choices(m.layers[i][:0], now, lowered)
-		if len(layers) > 0 && !s.video.Takes(layers[0].Codec()) {
-			planned.LacksCodec = true
-		}
+		planned.LacksCodec = planned.LacksCodec || !s.listening && s.frames.LacksCodec()
 		if yields && len(layers) > 0 {
-			layers = layers[:max(slices.Index(layers, s.frames.Layer()), 0)+1]
+			layers = layers[:max(cache.RankIn(layers, s.frames.Layer()), 0)+1]
 		}
 		if s.carried > 0 && limits.Blind {
 			layers = layers[:min(len(layers), s.carried)]
 		}
-		demand := bwe.Demand{Rates: m.rates[i][:0], Current: max(slices.Index(layers, s.frames.Target()), 0), Main: s == main}
+		demand := bwe.Demand{Rates: m.rates[i][:0], Current: max(cache.RankIn(layers, s.frames.Target()), 0), Main: s == main}
 		for _, layer := range layers {
 			demand.Rates = append(demand.Rates, layer.SteadyRate())
 		}
@@ -149,7 +147,7 @@ func (s *stream) choices(running []*cache.Track, now mono.Time, lowered int) []*
 	if p == nil || s.listening {
 		return running
 	}
-	layers := p.Layers()
+	layers := s.frames.Layers()
 	current, highest := s.frames.Rank(), min(s.wanted, len(layers)-1)-lowered
 	for rank, layer := range layers {
 		if layer.Running(now) && (len(running) == 0 || rank <= highest && (rank <= current || s.frames.CanRiseTo(now, layer))) {

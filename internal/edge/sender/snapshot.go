@@ -51,7 +51,7 @@ func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.S
 			}
 			stream.Timestamps, stream.Earlier = recent.Timestamps, recent.Earlier
 		} else {
-			stream.Place.Last = nil
+			stream.Place.ForgetLast()
 		}
 		if cut == MissedCut && s.served != 0 { // skips would add up on a line that carries nothing
 			stream.Video.Next += missedSkip
@@ -75,7 +75,9 @@ func (tx *Sender) Restore(m backup.Migration) {
 		stream.wanted, stream.muted, stream.jumped = was.Layer, was.Muted, !m.HandedOver
 		stream.inherited = cache.Recent{Timestamps: was.Timestamps, Earlier: was.Earlier}
 		stream.jumpUnreported, stream.carried = stream.jumped, was.Carried
+		decoder := stream.frames.Decoder()
 		stream.frames = cache.MigratedCursor(m.StoppedAt, &tx.shared.Source.Store, stream.id, was.Place, m.HandedOver)
+		stream.frames.SetDecoder(decoder)
 		stream.videoRests, stream.videoJumps = was.VideoRests, jumpsAfter(m, was.VideoRests, was.VideoJumps)
 		stream.video.Continue(was.Video, trackJump(m, was.VideoRests))
 		if stream.sound != nil {

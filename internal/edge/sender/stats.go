@@ -48,7 +48,7 @@ func (tx *Sender) countLayer(s *stream, rank int) {
 func (tx *Sender) countBelowBest(s *stream, rank int) {
 	var place uint8
 	if rank >= 0 && !tx.health.leaving.Load() {
-		place = uint8(max(len(s.frames.Publication().Layers())-rank, 1))
+		place = uint8(max(len(s.frames.Layers())-rank, 1))
 	}
 	if place == s.place {
 		return

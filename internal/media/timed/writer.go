@@ -14,7 +14,7 @@ type Writer struct {
 	// Trail is how much of the video a takeover by the sender may skip.
 	Trail time.Duration
 
-	layers    [media.MaxLayers]layer
+	layers    [media.VideoTracks]layer
 	newest    media.Position            // of any layer
 	carriedAt map[uint64]media.Position // by serial number: the last picture in which a layer had a message for the first time
 
@@ -98,7 +98,9 @@ func (w *Writer) Write(now mono.Time, frame *media.Frame, log Log, mayBegin bool
 		at = 1
 	}
 	frame.Payloads = slices.Insert(frame.Payloads, at, units...)
-	frame.Disposable = frame.Disposable && len(units) == 0
+	if len(units) > 0 {
+		frame.Keep()
+	}
 }
 
 // lacking returns how many of the last messages some layer has not had in a picture before this one.

@@ -30,7 +30,7 @@ const (
 type Layers uint8
 
 // All is the set of every layer.
-const All = Layers(1<<media.MaxLayers - 1)
+const All = Layers(1<<media.VideoTracks - 1)
 
 // Only returns the set of one layer.
 func Only(layer media.TrackID) Layers { return 1 << layer }
@@ -47,7 +47,7 @@ type Gate struct {
 	heard    mono.Time // the latest packet of any track
 	video    mono.Time // the latest of any layer
 	pace     pace
-	layers   [media.MaxLayers]rhythm
+	layers   [media.VideoTracks]rhythm
 	sentAt   mono.Time // of the last request
 	asked    Layers    // in that request
 	answers  Answers
@@ -117,7 +117,7 @@ func (g *Gate) Due(now mono.Time, wanted Layers) Layers {
 	for layer := range g.layers {
 		took = max(took, g.layers[layer].took)
 	}
-	for layer := range media.TrackID(media.MaxLayers) {
+	for layer := range media.TrackID(media.VideoTracks) {
 		r := &g.layers[layer]
 		running := r.heard != 0 && g.video.Sub(r.heard) <= layerSilence
 		if wanted.Has(layer) && running && (g.OffAir || !r.awaitsBeat(now, took)) {
@@ -144,7 +144,7 @@ func (g *Gate) Sent(now mono.Time, layers Layers, dueFor time.Duration) {
 	}
 	g.Hush(now.Add(-dueFor))
 	g.sentAt, g.asked = now, layers
-	for layer := range media.TrackID(media.MaxLayers) {
+	for layer := range media.TrackID(media.VideoTracks) {
 		if layers.Has(layer) {
 			g.layers[layer].asked, g.layers[layer].lost = now, false
 		}

@@ -136,7 +136,7 @@ func (t *Timeline) lullOf(k *rtpClock) (*lull, []rtpClock) {
 	if k.audio {
 		return &t.sound, t.tracks[media.Audio:]
 	}
-	return &t.video, t.tracks[:media.MaxLayers]
+	return &t.video, t.tracks[:media.VideoTracks]
 }
 
 // stoppedFor takes a track's latest frame, and returns how long its clock has now been shown to have stood still, if at all.

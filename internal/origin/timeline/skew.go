@@ -33,9 +33,9 @@ func (d *doubt) allow(move media.Position) {
 
 // keyframes is what the layers' keyframes say of their alignment.
 type keyframes struct {
-	first, former, latest [media.MaxLayers]media.Position // zero before a layer's first
-	pairs                 [media.MaxLayers][media.MaxLayers]pair
-	related               [media.MaxLayers][media.MaxLayers]bool // the two began together, or have at some time had keyframes on one picture
+	first, former, latest [media.VideoTracks]media.Position // zero before a layer's first
+	pairs                 [media.VideoTracks][media.VideoTracks]pair
+	related               [media.VideoTracks][media.VideoTracks]bool // the two began together, or have at some time had keyframes on one picture
 }
 
 type pair struct {
@@ -47,7 +47,7 @@ type pair struct {
 func (s *keyframes) pair(a, b media.TrackID) *pair { return &s.pairs[max(a, b)][min(a, b)] }
 
 func (s *keyframes) add(layer media.TrackID, position media.Position) {
-	for other := range media.TrackID(media.MaxLayers) {
+	for other := range media.TrackID(media.VideoTracks) {
 		if other == layer || s.latest[other] == 0 {
 			continue
 		}
@@ -76,7 +76,7 @@ func (s *keyframes) add(layer media.TrackID, position media.Position) {
 
 // moved notes that a layer's offset has changed. After more than a nudge, keyframes that met before prove nothing.
 func (s *keyframes) moved(layer media.TrackID, by media.Position) {
-	for other := range media.TrackID(media.MaxLayers) {
+	for other := range media.TrackID(media.VideoTracks) {
 		p := s.pair(layer, other)
 		if p.met = p.met && abs(by) <= sameCapture; p.first != 0 {
 			p.first += by * media.Position(cmp.Compare(layer, other))
@@ -112,7 +112,7 @@ func (s *keyframes) skew(layer, other media.TrackID, basis evidence, slip media.
 func (t *Timeline) skewOf(now mono.Time, k *rtpClock) (skew, slip media.Position) {
 	own := t.doubtOf(k)
 	var behind, newest media.Position
-	for slot := range media.TrackID(media.MaxLayers) {
+	for slot := range media.TrackID(media.VideoTracks) {
 		other := &t.tracks[slot]
 		if other == k || !other.emitted {
 			continue
@@ -159,7 +159,7 @@ func (t *Timeline) trailBetween(a, b *rtpClock) time.Duration {
 
 // Unrelated reports whether nothing ties a layer to one that began before it. Viewers then cannot change layers without skipping the trail.
 func (t *Timeline) Unrelated(layer media.TrackID) bool {
-	for other := range media.TrackID(media.MaxLayers) {
+	for other := range media.TrackID(media.VideoTracks) {
 		if k := &t.tracks[layer]; t.Trail.OrDefault() > 0 && !k.audio && t.tracks[other].began <= k.began && t.unrelated(k, &t.tracks[other]) {
 			return true
 		}

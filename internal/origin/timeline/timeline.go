@@ -220,7 +220,7 @@ func (t *Timeline) release(now mono.Time, k *rtpClock) {
 
 // alignLayers weighs the evidence on a layer that has a frame to place, and on all the others that run. The frame's skew depends on them all.
 func (t *Timeline) alignLayers(now mono.Time, placing *rtpClock) {
-	for layer := range media.TrackID(media.MaxLayers) {
+	for layer := range media.TrackID(media.VideoTracks) {
 		k := &t.tracks[layer]
 		if k == t.lead || k != placing && !k.running(now) {
 			continue
@@ -264,7 +264,7 @@ func (t *Timeline) keepPace(now mono.Time) {
 		change = -change
 	}
 	before := t.lead.offset
-	for layer := range media.MaxLayers {
+	for layer := range media.VideoTracks {
 		t.tracks[layer].offset += change
 	}
 	if t.soundOnly && abs(ahead) > paceTolerance+driftTolerance {

@@ -133,7 +133,7 @@ func TestLateReportsCorrectAGuess(t *testing.T) {
 	for _, slow := range []bool{false, true} {
 		s := newStudio(t)
 		for i := range s.sources {
-			if (i == media.MaxLayers) == slow {
+			if (i == int(media.Audio)) == slow {
 				s.sources[i].delay = 200 * time.Millisecond
 			}
 		}
@@ -171,8 +171,8 @@ func TestWithoutReportsTracksAreAlignedByArrival(t *testing.T) {
 
 func TestLayersOnOneClockNeedNoReports(t *testing.T) {
 	s := newStudio(t)
-	for i := range media.MaxLayers {
-		s.sources[i].base, s.sources[i].reportEvery, s.sources[i].delay = 0, 0, time.Duration(i)*150*time.Millisecond
+	for i := range media.VideoTracks {
+		s.sources[i].base, s.sources[i].reportEvery, s.sources[i].delay = 0, 0, time.Duration(i%media.MaxLayers)*150*time.Millisecond
 	}
 	s.run(1400 * time.Millisecond)
 	s.wantAligned(t, 1, 0, 0)

@@ -35,7 +35,7 @@ type Rendition uint8
 
 // The audio renditions. Those below them are the video layers, by their media.TrackID.
 const (
-	Opus = Rendition(media.Audio) + iota
+	Opus = Rendition(media.MaxLayers) + iota
 	AAC
 	// Renditions is how many there are.
 	Renditions
@@ -44,6 +44,14 @@ const (
 var renditionNames = [Renditions]string{"video0", "video1", "video2", "opus", "aac"}
 
 func (r Rendition) String() string { return renditionNames[r] }
+
+// RenditionOfTrack returns the rendition that holds a track's own frames.
+func RenditionOfTrack(track media.TrackID) Rendition {
+	if track == media.Audio {
+		return Opus
+	}
+	return Rendition(track)
+}
 
 // Playlist returns the file name of the rendition's playlist.
 func (r Rendition) Playlist() string { return r.String() + ".m3u8" }

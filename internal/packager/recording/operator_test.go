@@ -52,9 +52,10 @@ func trackOf(ordinal int64, track media.TrackID, from, to float64) []*media.Fram
 }
 
 func trackWithGroups(group time.Duration, ordinal int64, track media.TrackID, from, to float64) (frames []*media.Frame) {
+	size := 1 + int(hls.RenditionOfTrack(track))
 	sender := hlstest.Sender{
 		Publication: media.Publication{Name: media.PublicationName(2*ordinal + 1), Ordinal: ordinal},
-		FrameRate:   10, Group: group, Height: 90 * (1 + int(track)), PictureBytes: 500 * (1 + int(track)),
+		FrameRate:   10, Group: group, Height: 90 * size, PictureBytes: 500 * size,
 	}
 	for _, frame := range sender.Frames(noon+media.Position(from*float64(media.Second)), noon+media.Position(to*float64(media.Second))) {
 		if (frame.Track == media.Audio) == (track == media.Audio) {

@@ -16,6 +16,8 @@ type Format struct {
 	RTXPayloadType uint8 // zero if repairs are plain resends
 	REDPayloadType uint8 // of redundant Opus (RFC 2198); zero unless a viewer takes it
 	Feedback       Feedback
+	// Smooth is the most pixels that a viewer has said it decodes smoothly, or zero if it has not.
+	Smooth uint32
 
 	h264 h264Parameters
 }

@@ -65,6 +65,7 @@ func ParseViewer(text string) (*Viewer, error) {
 	slots := make([]slot, len(d.sections))
 	for i, s := range d.sections {
 		formats := playable(s.formats)
+		noteSmooth(formats, d.session)
 		slots[i] = slot{heading: s.heading, formats: formats, line: unused}
 		line := Line{Formats: formats, TransportCC: settleTransportCC(d.extension(s, sdp.TransportCCURI, "sendonly"), formats)}
 		switch {

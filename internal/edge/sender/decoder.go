@@ -1,0 +1,22 @@
+package sender
+
+import (
+	"spillway.example/spillway/internal/edge/cache"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/rtc/offer"
+)
+
+// DecoderOf returns what a viewer can play on one of its video lines. Without that line, it has every codec's audio.
+// Browsers and our own clients follow a change of codec, and all of those but Firefox offer the playout delay.
+func DecoderOf(offered *offer.Viewer, line int) (d cache.Decoder) {
+	if line >= len(offered.Video) {
+		return cache.Decoder{Codecs: ^media.Codecs(0), Switches: true}
+	}
+	d.Switches = offered.Firefox || offered.Video[line].PlayoutDelay != 0
+	for _, format := range offered.Video[line].Formats {
+		if format.Codec < media.CodecLimit { // an edge of a later release may have read the offer
+			d.Codecs, d.Smooth[format.Codec] = d.Codecs|media.CodecsOf(format.Codec), format.Smooth
+		}
+	}
+	return d
+}
