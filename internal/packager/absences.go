@@ -78,6 +78,7 @@ func (p *Packager) settleAbsences(id media.StreamID, frame *media.Frame) (lostEn
 	a := &p.absences
 	gaps := a.pending[id]
 	delete(a.pending, id)
+	endUnseen := slices.ContainsFunc(gaps, func(gap feed.Gap) bool { return gap.Kind == feed.LostEnd })
 	for _, gap := range gaps {
 		// The position of a publication's end is better evidence than the way in which the tree lost it.
 		isMeasured := slices.ContainsFunc(gaps, func(other feed.Gap) bool {
@@ -86,7 +87,7 @@ func (p *Packager) settleAbsences(id media.StreamID, frame *media.Frame) (lostEn
 		if gap.Kind == feed.LostEnd && !isMeasured {
 			lostEnd = true
 			p.recorder.NoteAbsence(id, recording.Absence{Kind: recording.LostEnd})
-		} else if absence, matters := p.absenceOf(id, gap, frame); matters {
+		} else if absence, matters := p.absenceOf(id, gap, frame, endUnseen); matters {
 			p.recorder.NoteAbsence(id, absence)
 		}
 	}
@@ -97,7 +98,7 @@ func (p *Packager) settleAbsences(id media.StreamID, frame *media.Frame) (lostEn
 }
 
 // absenceOf reports false for a gap that the packager has accounted for, or that lies before it had to record.
-func (p *Packager) absenceOf(id media.StreamID, gap feed.Gap, frame *media.Frame) (_ recording.Absence, matters bool) {
+func (p *Packager) absenceOf(id media.StreamID, gap feed.Gap, frame *media.Frame, endUnseen bool) (_ recording.Absence, matters bool) {
 	a, at := &p.absences, time.Now().Add(gap.At.Sub(mono.Now()))
 	positionAt := func(other time.Time) media.Position { return gap.Position + media.Ticks(other.Sub(at)) }
 	since, had := p.recorder.Since(), a.had[id].position
@@ -109,9 +110,10 @@ func (p *Packager) absenceOf(id media.StreamID, gap feed.Gap, frame *media.Frame
 	case at.Before(since):
 	case gap.Kind == feed.LostStart && frame != nil:
 		absence.Kind, absence.Publication, absence.From, absence.To = recording.LostStart, frame.Publication.Name, gap.Position, frame.Position
+		absence.Unseen = mono.Now().Sub(gap.At) > feed.StaleAfter
 		return absence, true
-	case gap.Kind == feed.Reached && gap.Position > had+recording.InFlight:
-		absence.Kind, absence.From, absence.To = recording.Reached, had, gap.Position
+	case gap.Kind == feed.Reached && (gap.Position > had+recording.InFlight || endUnseen && gap.Position > had):
+		absence.Kind, absence.From, absence.To, absence.Unseen = recording.Reached, had, gap.Position, endUnseen
 		// An epoch's number is the time at which its publication began.
 		absence.Began = positionAt(slices.MaxFunc([]time.Time{since, time.UnixMilli(gap.Epoch.Number)}, time.Time.Compare))
 		a.reach(id, gap.Position)

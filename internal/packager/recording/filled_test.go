@@ -147,9 +147,6 @@ func TestAFolderThatIsReplacedByItsBackupHasOneHoleWithOneCause(t *testing.T) {
 }
 
 func TestASendersLastMomentsAreAHoleIfThePackagerWasDown(t *testing.T) {
-	if testkit.ExpectFailure(t, "the holes are") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
 		r.add(segmentsOf(1, 2*time.Second, 0, 10)...)
@@ -157,4 +154,22 @@ func TestASendersLastMomentsAreAHoleIfThePackagerWasDown(t *testing.T) {
 		r.recorder.NoteAbsence(game, Absence{Kind: Reached, To: afterNoon(10.3), WhileDown: true})
 		r.requireHole(causeDown, 10.3)
 	})
+}
+
+func TestAMomentAtATakesEndsIsAHoleUnlessThePackagerSawTheChange(t *testing.T) {
+	for _, absence := range []Absence{{Kind: Reached, From: afterNoon(10), To: afterNoon(10.3)}, {Kind: LostStart, Publication: 2, From: afterNoon(11.7), To: afterNoon(12)}} {
+		for _, absence.Unseen = range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				r := newRig(t)
+				r.add(segmentsOf(1, 2*time.Second, 0, 10)...)
+				r.recorder.NoteAbsence(game, absence)
+				r.add(segmentsOf(2, 2*time.Second, 12, 16)...)
+				r.recorder.End(game, true)
+				synctest.Wait()
+				if holes := testkit.Must(Read(r.disk, game)).Holes(); (len(holes) == 1) != absence.Unseen || len(holes) > 1 {
+					t.Errorf("after %+v, the holes are %v", absence, holes)
+				}
+			})
+		}
+	}
 }

@@ -67,7 +67,7 @@ func TestARecorderThatStartsAgainStoresAndCountsWhatItMissed(t *testing.T) {
 			r.requireHole(causeUnconfirmed, 0)
 		},
 		"the sender had left already": func(r *rig) {
-			r.recorder.NoteAbsence(game, Absence{Kind: Reached, To: afterNoon(10), WhileDown: true})
+			r.recorder.NoteAbsence(game, Absence{Kind: Reached, To: afterNoon(9.8), WhileDown: true}) // its last frame
 			r.recorder.DoubtUnended(r.Context(), time.Second, func(media.StreamID) bool { return false })
 			r.requireNoHole()
 		},

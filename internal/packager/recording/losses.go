@@ -19,6 +19,8 @@ type Absence struct {
 	Ahead       media.Position        // as in hls.Segment
 	// WhileDown says that the frames would have come before the packager started.
 	WhileDown bool
+	// Unseen says that the packager was running, but heard nothing as the publication began or ended.
+	Unseen bool
 }
 
 // AbsenceKind says what an Absence knows.
@@ -44,15 +46,20 @@ func (f *folder) noteAbsence(a Absence) error {
 	if t != nil {
 		last = t.last()
 	}
+	// Only a packager that saw a change of sender knows that the frames which it lacks there reached nobody.
+	allowed := InFlight
+	if a.Unseen || a.WhileDown && a.Kind == LostStart {
+		allowed = rounding
+	}
 	switch a.Kind {
 	case LostStart:
-		if known := f.contents.find(a.Publication); known != nil && known.last().name != "" || h.End-h.Start <= InFlight {
+		if known := f.contents.find(a.Publication); known != nil && known.last().name != "" || h.End-h.Start <= allowed {
 			return nil
 		}
 		return f.noteMissed(a.Publication, h)
 	case Reached:
 		if t != nil && t.publication != f.publication && !t.ended() {
-			h.Cause = causeDown
+			h.Cause, allowed = causeDown, rounding
 		}
 		if h.Start = max(h.Start, last.framesEnd()); t == nil || t.ended() {
 			h.Start = max(h.Start, a.Began)
@@ -64,7 +71,7 @@ func (f *folder) noteAbsence(a Absence) error {
 				}
 			}
 		}
-		if h.End-h.Start > InFlight {
+		if h.End-h.Start > allowed {
 			if err := f.noteMissed(last.publication, h); err != nil {
 				return err
 			}
