@@ -63,3 +63,21 @@ func TestVideoWithACommentaryHasNoHoleAtAShortBreak(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPagesScriptGetsPlaylistsWithoutDiscontinuities(t *testing.T) {
+	const start = 1_800_000_000 * media.Second
+	game := media.StreamID{Broadcast: "cup", Stream: "game"}
+	p := &Packager{tree: fedTree{}, streams: map[media.StreamID]*stream{}, keys: keys{ring: testkit.Must(secret.Parse(secret.Generate()))}}
+	for _, frame := range (hlstest.Sender{Publication: media.Publication{Name: 1}, FrameRate: 25, Group: 2 * time.Second, Height: 90}).Frames(start, start+7*media.Second) {
+		p.add(game, frame, hls.Time(frame.Position))
+	}
+	for header, scripted := range map[string]bool{"Sec-Fetch-Dest: empty": true, "Origin: http://example.com": true, "User-Agent: Lavf": false} {
+		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/index.m3u8", nil)
+		name, value, _ := strings.Cut(header, ": ")
+		r.Header.Set(name, value)
+		testkit.Must(0, p.ServePlaylist(w, r, frontdoor.PlaylistRequest{Stream: game, Name: "index.m3u8", Query: r.URL.Query()}))
+		if address := hlstest.Address(w.Body.String(), "opus.m3u8"); strings.Contains(address, "continuous=1&hold=1") != scripted {
+			t.Errorf("with %s, the index has %q", header, address)
+		}
+	}
+}

@@ -56,7 +56,7 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 	case !slices.Contains([]string{"", hls.Opus.String(), hls.AAC.String()}, request.Query.Get("audio")):
 		err = signal.Refuse(signal.BadRequest, "audio= must be opus or aac")
 	case request.Name == "index.m3u8":
-		text, err = p.liveIndex(ctx, withDefaultAudio(w, r, request), isBrowsersPlayer(r), isChromiumsPlayer(w, r))
+		text, err = p.liveIndex(ctx, withDefaultAudio(w, r, request), isPagesPlayer(w, r), isChromiumsPlayer(w, r))
 	case request.Name == "recording.m3u8":
 		if address := p.fullerRecording(ctx, request); address != "" {
 			w.Header().Set("Cache-Control", cacheCurrent)
@@ -110,6 +110,13 @@ func isBrowsersPlayer(r *http.Request) bool {
 	return element == "video" || element == "audio"
 }
 
+// isPagesPlayer reports whether a page's script asks, such as hls.js. Without HTTPS, a browser shows that only across origins.
+func isPagesPlayer(w http.ResponseWriter, r *http.Request) bool {
+	w.Header().Add("Vary", "Origin")
+	destination := r.Header.Get("Sec-Fetch-Dest")
+	return destination == "empty" || destination == "" && r.Header.Get("Origin") != ""
+}
+
 // isChromiumsPlayer goes by a header that no other browser sends.
 func isChromiumsPlayer(w http.ResponseWriter, r *http.Request) bool {
 	w.Header().Add("Vary", "Sec-CH-UA-Mobile")
@@ -131,7 +138,7 @@ func (p *Packager) liveStream(id media.StreamID) (*stream, error) {
 	return nil, signal.Refuse(signal.NotLive, "%v is not live", id)
 }
 
-func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequest, native, forChromium bool) ([]byte, error) {
+func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequest, forPage, forChromium bool) ([]byte, error) {
 	soon, cancel := context.WithTimeout(ctx, firstSegmentTakes)
 	defer cancel()
 	s, err := p.liveStream(request.Stream)
@@ -165,11 +172,9 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 		offers = append(offers, p.commentaries(request, newest)...)
 	}
 	// HLS wants a discontinuity at the same moment in every rendition, and a commentary's sender changes at moments of its own.
-	commented := offers[len(offers)-1].Commentary != ""
-	if commented {
+	// hls.js can stop for good if a discontinuity's audio comes before its video.
+	if offers[len(offers)-1].Commentary != "" || forPage {
 		request.Query.Set(continuous, "1")
-	}
-	if commented || !native { // a browser's own player needs that only when a commentary plays on through the hole
 		shifts.Set(hold, "1")
 	}
 	index := write(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {

@@ -51,6 +51,10 @@ These runs met no freeze of 13 s in any column, so they show the gap's error gon
 Three other ways were only thought through. A segment that holds the new sender's first keyframe would repeat its timed messages. Playlists whose time leaves the break out would no longer follow the timeline, which our player needs.
 Letting the old sender's last picture begin a slot would remove only some gaps.
 
+**That was only half of it.** With the bridge, the browser test still froze in 4 of 120 runs on crowded cores. The player's log of one more such freeze showed the rest. When the new sender's first audio is several parts, and comes before its video, hls.js keeps it until it knows the video's time for that discontinuity. It then drops the first part, and loads no more audio.
+Our own player had met that, and asks for playlists without discontinuity tags. Now every script in a page gets those, and the bridge. Other players get neither, since the tags are what the standard asks for, and no such player was seen to freeze.
+Delaying requests at random had not shown this, in 160 breaks of a player with the tags.
+
 ## The cost
 
 A player that had enough buffer to jump a very short break now shows it, as a still of that length. It can end up to 4 s further behind, until it catches up.
