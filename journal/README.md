@@ -134,6 +134,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Only one side of a split sends webhooks](one-side-sends-webhooks.md)
 - [Revoking through the admin API](fleet-revocations.md)
 - [One package of mergeable records, and a directory for it](replica.md)
+- [Watch tokens under a site's own keys](token-keys.md)
 - [Revocations that end](revocations-that-end.md)
 
 ## The gateway, the packager and the player

@@ -36,19 +36,22 @@ type Config struct {
 	GossipAdvertise string   `placeholder:"IP:PORT" help:"Where other nodes reach --gossip, if its port is mapped."`
 	URL             string   `help:"This front door as clients reach it, for others to name as an alternative (default: from --http and --announce)."`
 
-	Seats        int      `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
-	ReserveEdges int      `placeholder:"N" help:"Refuse newcomers early enough to keep room for the viewers of the zone's N largest edges. Give every edge of the zone the same."`
-	MaxMbit      int      `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, or 82% with --no-door, the edge lowers layers and then refuses."`
-	MaxPackets   int      `help:"The packets a second that an edge's link carries, both ways together. It is filled as for --max-mbit."`
-	Shards       int      `help:"Goroutines that carry media (default: one per core)."`
-	NoMigration  bool     `help:"Give this edge's sessions no backup edges, and back up no others. Viewers must then ask again when their edge fails or drains."`
-	Unsegmented  bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
-	Public       bool     `help:"Let anyone watch at this front door, without a token."`
-	RevokedFile  string   `placeholder:"FILE" help:"Lists holders and tokens to shut out, one a line. It is read again every second."`
-	TLSCert      string   `name:"tls-cert" placeholder:"FILE" and:"tls" help:"Serve HTTPS with this PEM chain. It is read again when it changes."`
-	TLSKey       string   `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
-	TURN         []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
-	TURNSecret   string   `name:"turn-secret" help:"The TURN servers' shared secret. Clients then get passwords that expire, for each server that has none in --turn."`
+	Seats         int      `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
+	ReserveEdges  int      `placeholder:"N" help:"Refuse newcomers early enough to keep room for the viewers of the zone's N largest edges. Give every edge of the zone the same."`
+	MaxMbit       int      `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, or 82% with --no-door, the edge lowers layers and then refuses."`
+	MaxPackets    int      `help:"The packets a second that an edge's link carries, both ways together. It is filled as for --max-mbit."`
+	Shards        int      `help:"Goroutines that carry media (default: one per core)."`
+	NoMigration   bool     `help:"Give this edge's sessions no backup edges, and back up no others. Viewers must then ask again when their edge fails or drains."`
+	Unsegmented   bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
+	Public        bool     `help:"Let anyone watch at this front door, without a token."`
+	RevokedFile   string   `placeholder:"FILE" help:"Lists holders and tokens to shut out, one a line. It is read again every second."`
+	TokenKeys     string   `placeholder:"FILE|URL" help:"Also accept watch tokens that are signed with RS256, ES256 or EdDSA by the keys of this JWKS."`
+	TokenAudience string   `placeholder:"TEXT" help:"What the claim aud of another site's watch token must name."`
+	TokenIssuer   string   `placeholder:"TEXT" help:"What the claim iss of another site's watch token must be."`
+	TLSCert       string   `name:"tls-cert" placeholder:"FILE" and:"tls" help:"Serve HTTPS with this PEM chain. It is read again when it changes."`
+	TLSKey        string   `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
+	TURN          []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
+	TURNSecret    string   `name:"turn-secret" help:"The TURN servers' shared secret. Clients then get passwords that expire, for each server that has none in --turn."`
 
 	StateDir   string `placeholder:"DIR" help:"Keep revocations, timed messages and unsent webhooks in this directory. Each node needs its own (default: one under ~/.config/spillway/nodes)."`
 	Webhook    string `placeholder:"URL" help:"Have an origin POST here when a stream starts, ends or is taken over. Give every origin the same."`

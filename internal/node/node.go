@@ -20,6 +20,7 @@ import (
 	"spillway.example/spillway/internal/control/admission"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/jwks"
 	"spillway.example/spillway/internal/control/messages"
 	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/revocation"
@@ -52,6 +53,7 @@ type Node struct {
 	permits     *permit.Peer
 	revocations *revocation.Service
 	seals       *seals.Keys
+	tokenKeys   *jwks.Set // nil without --token-keys
 	messages    *messages.Service
 	inherited   inheritedSignOffs
 	webhooks    *webhook.Service // nil unless it is an origin
@@ -118,7 +120,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{
-		n.listen, n.lockState, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.acceptSignOffs, n.startRoles, n.openWebhooks,
+		n.listen, n.lockState, n.openTokenKeys, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.acceptSignOffs, n.startRoles, n.openWebhooks,
 		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.startMessages,
 		n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
 	} {

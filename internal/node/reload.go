@@ -49,6 +49,9 @@ func (n *Node) watchFiles() {
 	if n.plan.certificate != nil {
 		watch("certificate", n.plan.certificate.Reload)
 	}
+	if n.tokenKeys != nil {
+		watch("set of token keys", n.tokenKeys.Reload)
+	}
 	if n.plan.revocations != nil {
 		watch(revocationsFile, n.reloadRevocations)
 	}

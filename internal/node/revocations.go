@@ -52,7 +52,7 @@ func (n *Node) endRevokedSessions() {
 }
 
 func (n *Node) verifier() token.Verifier {
-	return token.Verifier{Ring: n.ring, Revocations: n.plan.revocations, Shared: n.revocations, Seals: n.seals}
+	return token.Verifier{Ring: n.ring, Issuer: n.issuer(), Revocations: n.plan.revocations, Shared: n.revocations, Seals: n.seals}
 }
 
 // refusesViewers reports whether the node's door turns newcomers away because it does not know who is revoked.

@@ -6,6 +6,7 @@
 package frontdoor
 
 import (
+	"cmp"
 	"log/slog"
 	"net/http"
 	"net/url"
@@ -126,7 +127,7 @@ func (d *Door) ready(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	if d.config.Draining() {
 		signal.Refuse(signal.Draining, "the node is being emptied").Write(w)
-	} else if err := d.config.Tokens.Doubt(); err != nil {
+	} else if err := cmp.Or(d.config.Tokens.Doubt(), d.config.Tokens.Issuer.Doubt()); err != nil {
 		signal.AsRefusal(err).Write(w)
 	} else if live, err := d.lineup.of(noBroadcast); err != nil {
 		signal.AsRefusal(err).Write(w)

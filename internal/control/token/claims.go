@@ -21,10 +21,11 @@ const (
 	longestEarlyWait = 5 * time.Second
 )
 
-// tokenClaims is the body of a token. Of the registered claims, nodes read only sub, exp and nbf, so the others may have any type.
+// tokenClaims is the body of a token. Of the registered claims, nodes read only sub, exp, nbf, aud and iss, and all but the dates may have any type.
 type tokenClaims struct {
 	Scope
 	jwt.RegisteredClaims
+	audiences, issuers names
 }
 
 // UnmarshalJSON reads each claim by its own name. Left to encoding/json, a site's claim Stream would replace stream.
@@ -36,7 +37,8 @@ func (c *tokenClaims) UnmarshalJSON(body []byte) error {
 	var expires, starts date
 	err := cmp.Or(
 		readClaim(claims, "action", &c.Action), readClaim(claims, "broadcast", &c.Broadcast), readClaim(claims, "stream", &c.Stream),
-		readClaim(claims, "sub", (*subject)(&c.Subject)), readClaim(claims, "exp", &expires), readClaim(claims, "nbf", &starts))
+		readClaim(claims, "sub", (*subject)(&c.Subject)), readClaim(claims, "exp", &expires), readClaim(claims, "nbf", &starts),
+		readClaim(claims, "aud", &c.audiences), readClaim(claims, "iss", &c.issuers))
 	c.ExpiresAt, c.NotBefore = expires.at, starts.at
 	return err
 }

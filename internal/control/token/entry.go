@@ -114,7 +114,7 @@ func findToken(text string) (token string, err error) {
 			if parts[i] = headerIn(part); parts[i] == "" {
 				continue
 			}
-			if token != "" || len(parts) < i+3 || !hasMember(parts[i+1], "action") || len(parts[i+2]) != signatureLength {
+			if token != "" || len(parts) < i+3 || !hasMember(parts[i+1], "action") || len(parts[i+2]) != signatureLength && !signedPublicly(parts[i]) {
 				return "", errNotOneToken
 			}
 			token = strings.Join(parts[i:i+3], ".")

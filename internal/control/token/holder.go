@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"regexp"
+	"strings"
 	"unicode/utf8"
 
 	"spillway.example/spillway/internal/control/signal"
@@ -40,6 +41,9 @@ const fingerprintSize = 8
 
 // fingerprint names a token without giving it away.
 func fingerprint(token string) string {
+	if signedPublicly(token) { // anybody can make a second good signature of one by ES256, and would so escape its revocation
+		token = token[:max(strings.LastIndexByte(token, '.'), 0)]
+	}
 	sum := sha256.Sum256([]byte(token))
 	return "token-" + hex.EncodeToString(sum[:fingerprintSize])
 }

@@ -71,6 +71,7 @@ var ErrSignature error = signal.Refuse(signal.Unauthorized, "the token is not on
 // Verifier checks tokens and tickets.
 type Verifier struct {
 	Ring        *secret.Ring
+	Issuer      Issuer
 	Revocations *Revocations
 	Shared      SharedRevocations // may be nil
 	Seals       Seals             // may be nil
@@ -95,7 +96,14 @@ func (v Verifier) Read(token string, wanted Scope, now time.Time) (Scope, signal
 
 func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt.ParserOption) (Scope, signal.Holder, error) {
 	var claims tokenClaims
-	err := verify(func() [][]byte { return keysFor(v.Ring, &claims) }, token, &claims, now, options...)
+	methods, keys := secretMethods, secretKeys(func() [][]byte { return keysFor(v.Ring, &claims) })
+	public := signedPublicly(token)
+	if public {
+		methods, keys = publicMethods, func(parsed *jwt.Token) (any, error) { return v.Issuer.key(parsed, &claims) }
+	}
+	err := verifyWith(methods, keys, token, &claims, now, options...)
+	keyless, _ := errors.AsType[*signal.Refusal](err)
+	foreign := v.Issuer.check(&claims, public)
 	holder := holderOf(token, claims.Subject)
 	mistyped, _ := errors.AsType[*json.UnmarshalTypeError](err)
 	early := errors.Is(err, jwt.ErrTokenNotValidYet) // it is well signed, and is told to wait only if nothing else is wrong
@@ -108,8 +116,14 @@ func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt
 		err = signal.Refuse(signal.Unauthorized, "the token's claim %q must be a %s", mistyped.Field, mistyped.Type.Kind())
 	case errors.Is(err, jwt.ErrTokenMalformed):
 		err = signal.Refuse(signal.Unauthorized, "the token is damaged or incomplete")
+	case keyless != nil:
+		err = keyless
+	case err != nil && !early && public:
+		err = signal.Refuse(signal.Unauthorized, "the token has no exp, or none of the keys of --token-keys has signed it")
 	case err != nil && !early:
 		err = ErrSignature
+	case foreign != nil:
+		err = foreign
 	case !claims.Action.includes(wanted.Action):
 		err = signal.Refuse(signal.Forbidden, "the token is for the action %q, not %q", claims.Action, wanted.Action)
 	case claims.Broadcast != AnyBroadcast && claims.Broadcast != wanted.Broadcast:
@@ -133,21 +147,30 @@ func sign(ring *secret.Ring, purpose secret.Purpose, claims jwt.Claims) (string,
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(ring.Keys(purpose)[0])
 }
 
-// verify reads the claims, and then checks their signature against the keys.
-func verify(keys func() [][]byte, text string, claims jwt.Claims, now time.Time, options ...jwt.ParserOption) error {
-	// Even strict base64 skips line ends, which would give one token many fingerprints.
-	if strings.ContainsAny(text, "\r\n") {
-		return jwt.ErrTokenMalformed
-	}
-	keySet := func(*jwt.Token) (any, error) {
+var secretMethods = []string{jwt.SigningMethodHS256.Alg()}
+
+func secretKeys(keys func() [][]byte) jwt.Keyfunc {
+	return func(*jwt.Token) (any, error) {
 		var set jwt.VerificationKeySet
 		for _, key := range keys() {
 			set.Keys = append(set.Keys, key)
 		}
 		return set, nil
 	}
-	_, err := jwt.ParseWithClaims(text, claims, keySet, append(options,
-		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
+}
+
+// verify reads the claims, and then checks their signature against the keys.
+func verify(keys func() [][]byte, text string, claims jwt.Claims, now time.Time) error {
+	return verifyWith(secretMethods, secretKeys(keys), text, claims, now)
+}
+
+func verifyWith(methods []string, keys jwt.Keyfunc, text string, claims jwt.Claims, now time.Time, options ...jwt.ParserOption) error {
+	// Even strict base64 skips line ends, which would give one token many fingerprints.
+	if strings.ContainsAny(text, "\r\n") {
+		return jwt.ErrTokenMalformed
+	}
+	_, err := jwt.ParseWithClaims(text, claims, keys, append(options,
+		jwt.WithValidMethods(methods),
 		jwt.WithStrictDecoding(),
 		jwt.WithExpirationRequired(),
 		jwt.WithTimeFunc(func() time.Time { return now }))...)
