@@ -71,6 +71,7 @@ func (n *Node) leavePacts(ctx context.Context) {
 func (s series) backups(stats backup.Stats) {
 	s.gauge("viewers_covered", "Viewers whose session a backup edge could take over now, and keep.", float64(stats.Covered))
 	s.gauge("viewers_covered_in_interim", "Other viewers, whose session a backup edge could serve only until their own edge is back.", float64(stats.CoveredInInterim))
+	s.gauge("viewers_covered_abroad", "Viewers whose session a backup edge in another zone could take over, if this whole zone were lost.", float64(stats.CoveredAbroad))
 	s.counter("sessions_taken_over_total", "Sessions that have migrated to this edge.", uint64(stats.TakenOver))
 	s.counter("sessions_handed_over_total", "Sessions that this edge gave to a backup, because it drained, or lost its feed or its viewers.", uint64(stats.HandedOver))
 }

@@ -91,7 +91,7 @@ func (n *Node) report() status.Node {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("its last %d viewers never connected: check --announce, and that its --media port is open", stats.Unconnected))
 		}
 		backups := n.backups.Stats()
-		report.Covered, report.CoveredInInterim = backups.Covered, backups.CoveredInInterim
+		report.Covered, report.CoveredInInterim, report.CoveredAbroad = backups.Covered, backups.CoveredInInterim, backups.CoveredAbroad
 		report.Room, report.Capacity = n.describeRoom(stats), status.Capacity{Mbit: n.plan.MaxMbit, Packets: n.plan.MaxPackets}
 	}
 	if n.origin != nil {
@@ -134,6 +134,7 @@ func (n *Node) describeRoom(stats edge.Stats) (room status.Room) {
 		return int(math.Ceil(rate))
 	}
 	room.LowestBitrate, room.MostBitrate = int(stats.Lowest.Bits), limit(stats.MoversPath.Bits)
+	room.WantedBitrate = int(stats.Wanted.Bits)
 	room.LowestPackets, room.MostPackets = int(stats.Lowest.Packets), limit(stats.MoversPath.Packets)
 	if stats.MostViewers <= mostExtrapolated*stats.Viewers {
 		room.MostViewers = max(stats.MostViewers, stats.Viewers)

@@ -73,7 +73,6 @@ var sideEffects = map[string]string{
 	"squeeze-bits":                        refusedMove + `|neither a picture nor a reason|a gap over 3s`,
 	"sudden-kickoff":                      `told "busy"`,
 	"zones-farthest-is-lost":              longGap + "|" + lateStart,
-	"zones-stock-clients":                 longGap,
 }
 
 // standingFailures are known issues that a schedule shows in some of the seeds that must pass. Every other check must hold in them.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -12,6 +13,8 @@ import (
 // zoning spreads a world over zones. Each role's nodes are dealt out to them in turn. The zero zoning has no zones.
 type zoning struct {
 	count int
+	// placed gives the zones of some nodes, which are then not dealt out.
+	placed map[netip.Addr]int
 	// These apply to all that passes between two zones: media, calls, gossip and viewers' packets.
 	delay time.Duration // each way
 	loss  float64
@@ -26,7 +29,7 @@ type viewerHome struct {
 // zoneOf returns a machine's zone, from 1. A client that is given none is near to all, and has 0.
 func (w *world) zoneOf(addr netip.Addr) int {
 	if bytes, zones := addr.As4(), w.layout.zones.count; bytes[0] == nodeNetwork && zones > 0 {
-		return int(bytes[3]-1)%zones + 1
+		return cmp.Or(w.layout.zones.placed[addr], int(bytes[3]-1)%zones+1)
 	}
 	return w.homes[addr].zone
 }

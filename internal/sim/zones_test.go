@@ -27,8 +27,7 @@ func init() {
 	knownIssues["a-join-across-600-ms-is-too-slow"] = knownIssue{"zones-farthest-is-lost", `a gap over 5s`, 1, 20}
 	schedules["zones-full-at-home"] = schedule{zoneIsFull, 1}
 	knownIssues["a-far-newcomer-starts-late"] = knownIssue{"zones-full-at-home", lateFirstStart, 1, 20}
-	schedules["zones-stock-clients"] = schedule{zoneOfStockClientsIsLost, 0}
-	knownIssues["a-lost-zone-is-not-covered"] = knownIssue{"zones-stock-clients", `a gap over 5s`, 1, 3}
+	schedules["zones-stock-clients"] = schedule{zoneOfStockClientsIsLost, 6}
 }
 
 const zoneCount = 3

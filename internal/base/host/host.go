@@ -62,8 +62,17 @@ func (h Host) Listen(addr netip.AddrPort) (net.Listener, error) {
 
 // Dial opens a TCP connection to HOST:PORT.
 func (h Host) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return h.dial(ctx, new(net.Dialer), address)
+}
+
+// DialSmall is Dial for a connection whose packets, both ways, fit the 576 bytes that every path carries. It works on one that loses larger ones.
+func (h Host) DialSmall(ctx context.Context, address string) (net.Conn, error) {
+	return h.dial(ctx, &net.Dialer{Control: limitSegments}, address)
+}
+
+func (h Host) dial(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error) {
 	if h.Simulated != nil {
 		return h.Simulated.Dial(ctx, address)
 	}
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	return dialer.DialContext(ctx, "tcp", address)
 }

@@ -117,9 +117,13 @@ func (e *Endpoint) Rekey() error {
 }
 
 func (e *Endpoint) dial(ctx context.Context, _, address string) (net.Conn, error) {
+	return e.dialWith(ctx, e.config.Host.Dial, address)
+}
+
+func (e *Endpoint) dialWith(ctx context.Context, dial func(context.Context, string) (net.Conn, error), address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectWithin)
 	defer cancel()
-	conn, err := e.config.Host.Dial(ctx, address)
+	conn, err := dial(ctx, address)
 	if _, unclosed := e.Tethered(address); unclosed && errors.Is(err, syscall.ECONNREFUSED) {
 		return nil, errBlocked
 	}

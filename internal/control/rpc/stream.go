@@ -26,6 +26,7 @@ const (
 
 // Stream names a call that one node makes to another many times a second, and fixes its types. Its calls go one after
 // another over a TLS connection of their own, so each costs one write and one read at either end.
+// Its packets are small, so that an edge which has lost its feed to a fault of the path's MTU can still hand its sessions over.
 type Stream[Request, Reply any] string
 
 func (s Stream[Request, Reply]) path(node string) string { return Method[Request, Reply](s).path(node) }
@@ -96,7 +97,7 @@ func (e *Endpoint) upgrade(ctx context.Context, node, path string) (*pipe, error
 	request.Header.Set(protocolHeader, e.versions)
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", streamProtocol)
-	plain, err := e.dial(ctx, "tcp", address.String())
+	plain, err := e.dialWith(ctx, e.config.Host.DialSmall, address.String())
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/backup/owner"
 )
 
 // This file is what the edge and the node ask of the Service.
@@ -61,13 +62,11 @@ func (s *Service) locate(session string) (migrates bool, err error) {
 
 // Stats describe an edge's migrations. Counts run from its start.
 type Stats struct {
-	Covered               int // sessions that a backup could take over now, and keep
-	CoveredInInterim      int // others, which a backup could serve until an edge that their clients have selected is back
+	owner.Coverage
 	TakenOver, HandedOver int
 }
 
 // Stats returns the edge's figures.
 func (s *Service) Stats() Stats {
-	lasting, interim := s.owner.Covered()
-	return Stats{lasting, interim, int(s.takenOver.Load()), s.owner.HandedOver()}
+	return Stats{s.owner.Coverage(), int(s.takenOver.Load()), s.owner.HandedOver()}
 }

@@ -65,7 +65,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, self: lease.Process(rand.Uint64() | 1), loop: loop.New()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	lastHold := rand.Uint64() >> 1
-	s.peers = peer.NewSet(&s.loop.Clock, config.Members, s.addPeer)
+	s.peers = peer.NewSet(&s.loop.Clock, config.Self.Zone, config.Members, s.addPeer)
 	s.owner = owner.New(owner.Config{Name: config.Self.Name, Process: s.self, Context: s.ctx, Log: config.Log}, s.loop, s.peers)
 	s.backup = standby.New(standby.Config{Name: config.Self.Name, Process: s.self, LastHold: lastHold, Adopt: s.owner.Adopt, Connect: s.connect}, s.loop, s.peers)
 	s.arbiter = arbiter.New()
@@ -130,7 +130,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 
 // Exchange answers another node. The context ends when that node's connection does.
 func (s *Service) Exchange(connection context.Context, request Request) Reply {
-	reply := Reply{Process: s.self, Verdicts: make([]message.Verdict, len(request.Proposals))}
+	reply := Reply{Process: s.self, Extends: s.edge != nil, Verdicts: make([]message.Verdict, len(request.Proposals))}
 	if s.edge != nil {
 		reply.Condition = s.edge.Condition()
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
@@ -29,7 +30,8 @@ var (
 	mostMishaps = flag.Int("mishaps", 1, "how many restarts, lost replies and delayed calls there may be, with -pacts")
 	mostHolds   = flag.Int("holds", 0, "how often an edge may be told of the session anew, with -pacts")
 	fromBoth    = flag.Bool("both", false, "begin with the session in both pacts, with -pacts")
-	panelName   = flag.String("panel", "one", "the arbiters, with -pacts: none, one, tie or tie-breaker")
+	farBackup   = flag.Bool("far", false, "put the last edge in another zone, so that its pacts' terms are twice as long, with -pacts")
+	panelName   = flag.String("panel", "one", "the arbiters, with -pacts: none, one, tie, tie-breaker or zones")
 )
 
 // allowance is how many more steps of each limited kind a run may take.
@@ -38,7 +40,10 @@ type allowance struct{ terms, sends, pacts, mishaps, holds int }
 const edges, arbiters, tenures = 1 + MaxBackups, 3, 6
 
 // The arbiters are the processes 4 to 6.
-var panels = map[string]*Panel{"none": {}, "one": {{4, false}}, "tie": {{4, false}, {5, false}}, "tie-breaker": {{4, false}, {5, false}, {6, true}}}
+var panels = map[string]*Panel{
+	"none": {}, "one": {{4, false}}, "tie": {{4, false}, {5, false}}, "tie-breaker": {{4, false}, {5, false}, {6, true}},
+	"zones": {{4, false}, {5, false}, {6, false}},
+}
 
 // pairs lists the owner and the backup of each possible pact. The first edge can stand by only once it has been told of the session anew.
 var pairs = [...]pair{{0, 1}, {0, 2}, {1, 2}, {1, 0}}
@@ -94,6 +99,7 @@ type call struct {
 
 type model struct {
 	flaw       flaw
+	far        bool // the last edge is in another zone
 	left       allowance
 	now        mono.Time
 	edges      [edges]edge
@@ -133,6 +139,7 @@ const (
 	enrolsUnannounced
 	handsOverFromTwoPacts
 	heedsOnlyTheFirstTerm
+	ignoresExtension // the backup does, as one of an earlier release would
 	flaws
 )
 
@@ -193,7 +200,11 @@ func (m *model) enrol(p int) {
 		m.left.pacts--
 		m.tallies[p][0] = [arbiters]uint8{}
 	}
-	o.Open(m.now, e.self, backup.self)
+	var extension time.Duration
+	if m.far && pairs[p].backup == edges-1 {
+		extension = Term
+	}
+	o.Open(m.now, e.self, backup.self, extension)
 	if !e.owns {
 		return
 	}
@@ -296,6 +307,9 @@ func (m *model) serve(c call) call {
 	default:
 		var won Inheritance
 		earlier := m.backups[c.pair].Pact()
+		if m.flaw == ignoresExtension {
+			c.renewal.Extension = 0
+		}
 		c.answer, won = m.backups[c.pair].Renew(m.now, e.self, c.renewal)
 		if m.inherit(e, won); m.backups[c.pair].Pact() != earlier {
 			m.tallies[c.pair][1] = [arbiters]uint8{}
@@ -561,7 +575,10 @@ func search(from model) (run string, states int) {
 
 // after returns the state that some named steps lead to.
 func after(panel string, names ...string) model {
-	m := newModel(sound, panel, allowance{mishaps: 1})
+	return newModel(sound, panel, allowance{mishaps: 1}).after(names...)
+}
+
+func (m model) after(names ...string) model {
 	steps := allSteps(&m)
 	for _, name := range names {
 		steps[slices.IndexFunc(steps, func(s step) bool { return s.name == name })].do(&m)
@@ -580,12 +597,36 @@ type mix struct {
 }
 
 func (x mix) model(f flaw) model {
+	return x.from(after(x.panel), f)
+}
+
+// farModel is model with the last edge in another zone. Its clock may advance once more, so that the longer terms end too.
+func (x mix) farModel(f flaw) model {
 	m := after(x.panel)
+	m.far = true
+	m = x.from(m, f)
+	m.left.terms++
+	return m
+}
+
+func (x mix) from(m model, f flaw) model {
 	if x.both {
-		m = after(x.panel, inBothPacts...)
+		m = m.after(inBothPacts...)
 	}
 	m.flaw, m.left = f, allowance{*mostTerms, *mostSends, x.pacts, x.mishaps, x.holds}
 	return m
+}
+
+func expectSafety(t *testing.T, mixes []mix, begin func(mix, flaw) model) {
+	for _, mix := range mixes {
+		t.Run(fmt.Sprint(mix), func(t *testing.T) {
+			t.Parallel()
+			run, states := search(begin(mix, sound))
+			if t.Logf("%+v: %d states", mix, states); run != "" {
+				t.Error(run)
+			}
+		})
+	}
 }
 
 func TestNoInterleavingReusesAnIndexOrRepeatsAFrame(t *testing.T) {
@@ -597,25 +638,53 @@ func TestNoInterleavingReusesAnIndexOrRepeatsAFrame(t *testing.T) {
 			{"one", false, 0, 2, 2}, // hand-overs and recalls, with late copies of their calls
 		}
 	}
+	begin := mix.model
 	if *mostPacts >= 0 {
-		mixes = []mix{{*panelName, *fromBoth, *mostPacts, *mostMishaps, *mostHolds}}
+		if mixes = []mix{{*panelName, *fromBoth, *mostPacts, *mostMishaps, *mostHolds}}; *farBackup {
+			begin = mix.farModel
+		}
 	}
-	for _, mix := range mixes {
-		t.Run(fmt.Sprint(mix), func(t *testing.T) {
-			t.Parallel()
-			run, states := search(mix.model(sound))
-			if t.Logf("%+v: %d states", mix, states); run != "" {
-				t.Error(run)
+	expectSafety(t, mixes, begin)
+}
+
+func TestABackupInAnotherZoneReusesNoIndexAndRepeatsNoFrame(t *testing.T) {
+	mixes := []mix{{"one", false, 1, 0, 0}}
+	if testkit.Full() {
+		mixes = []mix{{"zones", false, 1, 0, 0}, {"one", true, 0, 0, 0}}
+	}
+	expectSafety(t, mixes, mix.farModel)
+}
+
+// The arbiters are in the owner's zone, the second backup's and a third.
+func TestASessionSurvivesTheLossOfAnyZone(t *testing.T) {
+	for lost, c := range map[string]struct {
+		steps  []string
+		sender int
+	}{
+		"its own": {[]string{
+			"{0 2} backup claims at 1", "{0 2} backup claims at 2", "{0 2} backup claims the succession at 1", "{0 2} backup claims the succession at 2",
+			"a term passes", "a term passes",
+		}, 2},
+		"its second backup's": {[]string{"a term passes", "{0 2} owner claims at 0", "{0 2} owner claims at 2", "a term passes", "{0 1} renews the term"}, 0},
+		"the third":           {[]string{"a term passes", "{0 2} renews the term", "a term passes", "{0 1} renews the term"}, 0},
+	} {
+		m := mix{panel: "zones", both: true}.farModel(sound).after(c.steps...)
+		for i := range edges {
+			before := m.edges[i].sealed
+			if m.send(i); (m.edges[i].sealed > before) != (i == c.sender) || m.violation() != "" {
+				t.Errorf("after the loss of %s zone, only edge %d should send, but the wire shows %+v", lost, c.sender, m.wire)
 			}
-		})
+		}
 	}
 }
 
 func TestTheSearchFindsEachBrokenRule(t *testing.T) {
 	testkit.Slow(t)
 	for f := sound + 1; f < flaws; f++ {
-		x := mix{"one", false, 1, 0, 0}
+		x, begin := mix{"one", false, 1, 0, 0}, mix.model
 		switch {
+		case f == ignoresExtension:
+			begin = mix.farModel
 		case f == restartsUnderOldName:
 			x.mishaps = 1
 		case f == reusesHoldName, f == acceptsALateTransfer:
@@ -625,7 +694,7 @@ func TestTheSearchFindsEachBrokenRule(t *testing.T) {
 		case f >= needsNoSuccession:
 			x = mix{"one", true, 0, 0, 0}
 		}
-		run, _ := search(x.model(f))
+		run, _ := search(begin(x, f))
 		if t.Logf("flaw %d: %s", f, run); run == "" {
 			t.Errorf("flaw %d goes unnoticed", f)
 		}

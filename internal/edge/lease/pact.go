@@ -41,8 +41,8 @@ type Pact struct {
 }
 
 // Succession returns the contest between the backups of two pacts of one owner, for the sessions that are in both.
-// It is decided like a pact, by the first pact's panel. The second backup takes the owner's side, so it wins without
-// the first in just the cases in which the owner would. Both pacts must be open, so that later successions have higher serials.
+// It is decided like a pact, by the panel of one of the two. The second backup takes the owner's side, so at the first pact's panel
+// it wins without the first in just the cases in which the owner would. Both pacts must be open, so that later successions have higher serials.
 func Succession(first, second Pact) Pact {
 	return Pact{Owner: second.Backup, Backup: first.Backup, Serial: first.Serial + second.Serial, Of: first.Owner}
 }
@@ -66,6 +66,8 @@ type Renewal struct {
 	Pact      Pact
 	Forfeited uint64 // the serial of the latest pact that the owner lost
 	Release   bool   // the backup is to give the pact up
+	// Extension is how much longer than Term each of the pact's terms lasts. It is zero for a backup that might not heed it.
+	Extension time.Duration `codec:",omitempty"`
 }
 
 // Answer is the backup's reply to a Renewal.
@@ -85,6 +87,7 @@ type Owner struct {
 	state     State
 	renewed   mono.Time // when the latest granted renewal was sent
 	forfeited uint64
+	extension time.Duration
 }
 
 // Pact returns the latest pact.
@@ -94,14 +97,17 @@ func (o *Owner) Pact() Pact { return o.pact }
 func (o *Owner) State() State { return o.state }
 
 // Open begins the next pact, unless one is open. Its first term needs no grant, because the backup hears of it later than now.
-func (o *Owner) Open(now mono.Time, self, backup Process) {
+// The extension is as in a Renewal.
+func (o *Owner) Open(now mono.Time, self, backup Process, extension time.Duration) {
 	if o.state != Open {
-		o.pact, o.state, o.renewed = Pact{Owner: self, Backup: backup, Serial: o.pact.Serial + 1}, Open, now
+		o.pact, o.state, o.renewed, o.extension = Pact{Owner: self, Backup: backup, Serial: o.pact.Serial + 1}, Open, now, extension
 	}
 }
 
 // Renewal returns the message that renews the latest pact.
-func (o *Owner) Renewal() Renewal { return Renewal{Pact: o.pact, Forfeited: o.forfeited} }
+func (o *Owner) Renewal() Renewal {
+	return Renewal{Pact: o.pact, Forfeited: o.forfeited, Extension: o.extension}
+}
 
 // Answered takes the backup's answer to a renewal of a pact that was sent at the given time.
 func (o *Owner) Answered(pact Pact, sentAt mono.Time, answer Answer) {
@@ -141,7 +147,7 @@ func (o *Owner) Forfeit() {
 func (o *Owner) SendUntil() mono.Time {
 	switch o.state {
 	case Open:
-		return o.renewed.Add(Term)
+		return o.renewed.Add(Term + o.extension)
 	case Won:
 		return mono.Never
 	default:
@@ -151,9 +157,10 @@ func (o *Owner) SendUntil() mono.Time {
 
 // Backup is the backup's side of its successive pacts with one owner.
 type Backup struct {
-	pact  Pact
-	state State
-	heard mono.Time // when it last granted a renewal
+	pact      Pact
+	state     State
+	heard     mono.Time // when it last granted a renewal
+	extension time.Duration
 }
 
 // Inheritance is a backup's right to the sessions of a pact. The zero Inheritance is none.
@@ -169,6 +176,9 @@ func (b *Backup) Pact() Pact { return b.pact }
 // State returns the state of the latest pact.
 func (b *Backup) State() State { return b.state }
 
+// Extension returns that of the latest pact's terms.
+func (b *Backup) Extension() time.Duration { return b.extension }
+
 // Renew answers a renewal. It also returns an inheritance if the renewal shows that the owner has forfeited an open pact.
 func (b *Backup) Renew(now mono.Time, self Process, r Renewal) (answer Answer, won Inheritance) {
 	if r.Pact.Backup != self || r.Pact.Serial < b.pact.Serial {
@@ -178,7 +188,7 @@ func (b *Backup) Renew(now mono.Time, self Process, r Renewal) (answer Answer, w
 		won = b.Decided(b.pact, self)
 	}
 	if r.Pact.Serial > b.pact.Serial {
-		b.pact, b.state = r.Pact, Open
+		b.pact, b.state, b.extension = r.Pact, Open, r.Extension
 	}
 	switch {
 	case b.state == Won:
@@ -199,7 +209,7 @@ func (b *Backup) Decided(pact Pact, winner Process) Inheritance {
 		b.state = Lost
 	case winner == pact.Backup:
 		b.state = Won
-		return Inheritance{pact, b.heard.Add(Term)}
+		return Inheritance{pact, b.heard.Add(Term + b.extension)}
 	}
 	return Inheritance{}
 }

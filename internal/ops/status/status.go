@@ -47,6 +47,8 @@ type Fleet struct {
 	CountedBy  string               `json:"counted_by"`
 	// SurvivedDeaths is how many of its largest edges could die now, and leave room for all viewers.
 	SurvivedDeaths int `json:"survived_deaths"`
+	// ZoneLosses says what the loss of each zone would do now. It is empty unless there are several.
+	ZoneLosses []ZoneLoss `json:"zone_losses,omitempty"`
 	// Releases has more than one entry while the fleet is upgraded or rolled back.
 	Releases       []Release          `json:"releases"`
 	ProtocolsInUse []protocol.Version `json:"protocols_in_use"`
@@ -99,6 +101,8 @@ type Room struct {
 	LowestBitrate int `json:"lowest_bitrate"` // bit/s that those take now
 	MostPackets   int `json:"most_packets"`   // the same two in packets a second, both ways together
 	LowestPackets int `json:"lowest_packets"`
+	// WantedBitrate is the bit/s that the viewers take on the layers that they want.
+	WantedBitrate int `json:"wanted_bitrate,omitempty"`
 }
 
 // Revocations sums up the entries that are in force at a node.
@@ -116,6 +120,7 @@ type Audience struct {
 	Withheld         int                      `json:"withheld,omitempty"`           // those of the seats that no newcomer can have, for want of link or processor, or for the reserve
 	Covered          int                      `json:"covered,omitempty"`            // viewers whose session a backup edge could take over now, and keep
 	CoveredInInterim int                      `json:"covered_in_interim,omitempty"` // others, whom a backup could serve only until their own edge is back
+	CoveredAbroad    int                      `json:"covered_abroad,omitempty"`     // viewers whose session a backup in another zone could take over, if this one were lost
 	Frozen           int                      `json:"frozen"`                       // viewers who are sent no picture of a stream that has one
 	TooThin          int                      `json:"too_thin"`                     // viewers whose link cannot carry the lowest layers
 	Layers           [media.MaxLayers]int     `json:"layers"`                       // streams being watched on each layer, lowest first

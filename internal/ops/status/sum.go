@@ -16,6 +16,7 @@ func Sum(now time.Time, self string, nodes []Node) Fleet {
 	})
 	fleet := Fleet{Time: now, Self: self, Nodes: nodes, Senders: []Sender{}, SurvivedDeaths: survivedDeaths(nodes)}
 	fleet.Releases, fleet.ProtocolsInUse = releasesOf(nodes), protocolsInUse(nodes)
+	fleet.ZoneLosses = zoneLosses(nodes)
 	warnOfSharedOrigins(nodes)
 	fleet.Totals.Refusals = map[signal.Reason]uint64{}
 	for _, node := range nodes {
@@ -101,6 +102,7 @@ func (a *Audience) add(b Audience) {
 	a.Withheld += b.Withheld
 	a.Covered += b.Covered
 	a.CoveredInInterim += b.CoveredInInterim
+	a.CoveredAbroad += b.CoveredAbroad
 	a.Frozen += b.Frozen
 	a.TooThin += b.TooThin
 	a.ViewerRepairs += b.ViewerRepairs

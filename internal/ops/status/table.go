@@ -19,6 +19,9 @@ func (f Fleet) WriteTable(out io.Writer) error { return f.WriteRows(out, Rows{})
 func (f Fleet) WriteRows(out io.Writer, rows Rows) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	f.writeTotals(w)
+	if rows.Find == "" {
+		f.writeZoneLosses(w)
+	}
 	f.writeBroadcasts(w)
 	writeRows(w, f.Nodes, rows, "NODE\tROLE\tZONE\tSTATE\tVIEWERS\tCHILDREN\tREQUESTS\tPARENTS (state, round trip, repairs)", "nodes")
 	writeRows(w, f.Senders, rows, "STREAM\tHOLDER\tADDRESS\tORIGIN\tSTATE\tCODEC\tREQUESTS\tPASSED\tREPAIRS\tLAYERS", "senders")

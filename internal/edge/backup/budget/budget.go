@@ -11,9 +11,22 @@ import (
 const (
 	// MaxRoundTrip is the longest at which renewals are granted before the owner would claim the pact.
 	MaxRoundTrip = 120 * time.Millisecond
+	// FarRoundTrip is the longest to a backup in another zone, whose pact has an Extension. A call that loses a packet must still end within CallTimeout.
+	FarRoundTrip = CallTimeout * 35 / 100
 	// NearRoundTrip is the longest that a keyframe may wait for, since a playout buffer hides it.
 	NearRoundTrip = 15 * time.Millisecond
 )
+
+// Extension returns what a pact between two zones adds to its terms, and so to its backup's patience, given the round trips to that backup
+// and to the furthest arbiter. It also returns what that adds to OwnerPatience. The owner outwaits a lost packet, which long links have,
+// and still has its verdict before the term ends. So it plays on without a gap when the other zone is lost.
+func Extension(backup, arbiters time.Duration) (term, ownerPatience time.Duration) {
+	const (
+		renewal = 3 // round trips: the last renewal, the next, and its retransmission
+		verdict = 2 // the probe and the claim
+	)
+	return renewal*backup + verdict*arbiters, renewal * backup
+}
 
 // When a side of a pact takes the other for failed.
 const (

@@ -68,6 +68,9 @@ func (c *Ring) Arbiters(backup *peer.Peer) []message.Arbiter {
 // panelWithout returns a panel that has none of the named nodes. It is empty if every other node could fail together with the backup
 // while the owner still has a feed. Such a backup can be handed sessions, but takes none by itself.
 func (c *Ring) panelWithout(backup *peer.Peer, names []string) []message.Arbiter {
+	if panel := c.zonePanel(backup, names); panel != nil {
+		return panel
+	}
 	self := c.Self
 	var apart, withOwner, withBackup []*peer.Peer
 	origins := rank(self.Origin) + rank(backup.Member.Origin)
@@ -165,7 +168,7 @@ func (c *Ring) HasBetterArbiters(backup *peer.Peer, present []message.Arbiter) b
 	return c.strength(backup, c.Arbiters(backup)) > c.strength(backup, present)
 }
 
-// strength orders panels by whether the backup could win them, by whether they have several voters and all are near,
+// strength orders panels by whether the backup could win them, and do so without this zone, by whether they have several voters and all are near,
 // by their ordinary voters, and then by their tie-breakers.
 func (c *Ring) strength(backup *peer.Peer, arbiters []message.Arbiter) int {
 	var near, far int
@@ -174,7 +177,7 @@ func (c *Ring) strength(backup *peer.Peer, arbiters []message.Arbiter) int {
 			near, far = near+rank(inTime), far+rank(!inTime)
 		}
 	}
-	n := rank(backup.CouldWin(arbiters), near > 1 && far == 0) * (1 + lease.MaxPanel) * (1 + lease.MaxPanel)
+	n := rank(backup.CouldWin(arbiters), c.Peers.CouldWinAlone(backup, arbiters), near > 1 && far == 0) * (1 + lease.MaxPanel) * (1 + lease.MaxPanel)
 	for _, a := range arbiters {
 		n += 1 + lease.MaxPanel*rank(!a.Voter.BreaksTies)
 	}

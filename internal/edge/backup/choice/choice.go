@@ -18,6 +18,8 @@ type Policy interface {
 	Review(now mono.Time)
 	// AwaitsFirstCalls reports whether an edge that may be chosen has yet to be called.
 	AwaitsFirstCalls() bool
+	// AwaitsZones reports whether that is all that keeps a session from having a backup in another zone.
+	AwaitsZones() bool
 
 	// Wish returns what a new session needs of its backups.
 	Wish(*message.Viewing) Wish

@@ -2,6 +2,7 @@ package choice
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -30,6 +31,7 @@ func spreadOf(shards int) int {
 }
 
 // Ring is the Policy by which each edge takes its backups from the edges that follow it on a ring, in its own zone if it can.
+// Where the fleet can outlive that zone, the second backup is in another. See zones.go.
 type Ring struct {
 	Config
 	spread         int           // how many usable backups are wanted
@@ -37,6 +39,9 @@ type Ring struct {
 	edges          []*peer.Peer
 	withNeighbours []*peer.Peer // the edges, and those that may share an audience with this one
 	arbiters       []*peer.Peer
+	zones          []*zone       // by name; none unless there are enough to outlive one
+	foreign        []peer.Member // the edges of the others, in the order in which they are tried
+	abroad         []*peer.Peer  // those from which second backups are drawn
 }
 
 // NewRing returns a Ring that knows no members yet.
@@ -51,6 +56,7 @@ func (c *Ring) SetMembers(members []peer.Member) {
 	c.ordered = slices.SortedFunc(slices.Values(members), func(a, b peer.Member) int {
 		return cmp.Or(c.backupRank(a)-c.backupRank(b), cmp.Compare(distances[a.Name], distances[b.Name]))
 	})
+	c.setZones(members)
 }
 
 // Review implements Policy.
@@ -58,12 +64,15 @@ func (c *Ring) Review(now mono.Time) {
 	c.listBackups(now)
 	c.listNeighbours()
 	c.listArbiters()
+	c.listZones(now)
 }
 
 // AwaitsFirstCalls implements Policy.
 func (c *Ring) AwaitsFirstCalls() bool {
-	return slices.ContainsFunc(c.edges, func(p *peer.Peer) bool { return p.Health == peer.Untried })
+	return slices.ContainsFunc(c.edges, untried) || c.AwaitsZones()
 }
+
+func untried(p *peer.Peer) bool { return p.Health == peer.Untried }
 
 // Wish implements Policy.
 func (c *Ring) Wish(viewing *message.Viewing) Wish {
@@ -93,49 +102,74 @@ func (c *Ring) listBackups(now mono.Time) {
 	}
 }
 
-// Backups implements Policy.
-// Among equals, an edge is drawn in proportion to its room, so a dead edge's sessions go where they fit.
-// A session with home edges gets those, since they have its streams. homeRank has the exceptions.
-func (c *Ring) Backups(now mono.Time, wish Wish) (chosen []*peer.Peer) {
-	edges := c.edges
+// Backups implements Policy. The first is in the edge's own zone if it can be, and the second in another if that lets the session outlive this one.
+//
+// Both are then drawn with one random number, so each first backup has the same one or two seconds, and the other way round.
+// Every pair is a succession that the arbiters must decide when the zone is lost.
+func (c *Ring) Backups(now mono.Time, wish Wish) []*peer.Peer {
+	edges, lot := c.edges, rand.Float64()
 	if len(wish.Homes) > 0 {
 		edges = c.withNeighbours
 	}
-	for range lease.MaxBackups {
-		var best *peer.Peer
-		var bestRank, equals, room int
-		for _, p := range edges {
-			if !p.MayBackUp(now) || slices.Contains(chosen, p) {
-				continue
-			}
-			besideFirst := len(chosen) > 0 && p.Member.Machine == chosen[0].Member.Machine
-			r := rank(!p.Condition.Serving, p.Member.Machine == c.Self.Machine, p.Condition.Room <= 0, p.Member.Zone != c.Self.Zone, besideFirst)
-			weight := p.Condition.Room
-			if len(wish.Homes) > 0 {
-				weight = c.spareRoom(p)
-				r = r*homeRanks + c.homeRank(p, wish, len(chosen) == 0)
-			}
-			if best == nil || r < bestRank {
-				bestRank, equals, room = r, 0, 0
-			}
-			if weight = max(weight, 1); r == bestRank && equals < c.spread {
-				if equals, room = equals+1, room+weight; rand.N(room) < weight {
-					best = p
-				}
-			}
+	first := c.draw(now, wish, edges, nil, lot)
+	if first == nil {
+		return nil
+	}
+	if len(wish.Homes) > 0 { // so that few edges of the other zone must carry the audience's streams
+		lot = float64(affinity.Position(wish.Homes[0][0].Name)>>11) / (1 << 53)
+	}
+	second := c.draw(now, wish, c.abroad, first, lot)
+	// A first backup that could not go on with a pact in another zone would leave the session uncovered once it had taken over.
+	if second == nil || !first.Extends || !second.Extends || !second.Condition.Serving || second.Condition.Room <= 0 {
+		second = c.draw(now, wish, edges, first, rand.Float64())
+	}
+	if second == nil {
+		return []*peer.Peer{first}
+	}
+	return []*peer.Peer{first, second}
+}
+
+// draw returns one of the best of some edges, or nil if none is usable. The session's first backup is nil if that is being drawn.
+// Among equals, the lot, which is from 0 to 1, falls on an edge in proportion to its room. So a dead edge's sessions go where they fit.
+// A session with home edges gets those, since they have its streams. homeRank has the exceptions.
+func (c *Ring) draw(now mono.Time, wish Wish, edges []*peer.Peer, first *peer.Peer, lot float64) *peer.Peer {
+	type share struct {
+		edge *peer.Peer
+		upTo int // the room of this and the earlier ones
+	}
+	equals, bestRank, room := make([]share, 0, maxSpread), math.MaxInt, 0
+	for _, p := range edges {
+		if !p.MayBackUp(now) || p == first {
+			continue
 		}
-		if best != nil {
-			chosen = append(chosen, best)
+		besideFirst := first != nil && p.Member.Machine == first.Member.Machine
+		r := rank(!p.Condition.Serving, p.Member.Machine == c.Self.Machine, p.Condition.Room <= 0, p.Abroad, p.RoundTrip > budget.MaxRoundTrip, besideFirst)
+		weight := p.Condition.Room
+		if len(wish.Homes) > 0 {
+			weight = c.spareRoom(p)
+			r = r*homeRanks + c.homeRank(p, wish, first == nil)
+		}
+		if r < bestRank {
+			equals, bestRank, room = equals[:0], r, 0
+		}
+		if r == bestRank && len(equals) < c.spread {
+			room += max(weight, 1)
+			equals = append(equals, share{p, room})
 		}
 	}
-	return chosen
+	for _, s := range equals {
+		if lot*float64(room) < float64(s.upTo) {
+			return s.edge
+		}
+	}
+	return nil
 }
 
 // Returning implements Policy. It returns the edge that answered last, if that may only be restarting.
 func (c *Ring) Returning(now mono.Time) (awaited []*peer.Peer) {
 	since := now.Add(-budget.ReturnWithin)
 	for p := range c.Peers.All() {
-		allowed := p.RoundTrip <= budget.MaxRoundTrip && (!c.ZoneOnly || p.Member.Zone == c.Self.Zone)
+		allowed := p.InRange() && (!c.ZoneOnly || !p.Abroad)
 		if allowed && p.Candidates != nil && (p.AnsweredAt > since || p.AnsweredAt == since && awaited != nil && p.Name < awaited[0].Name) {
 			awaited, since = []*peer.Peer{p}, p.AnsweredAt
 		}

@@ -40,6 +40,7 @@ type Reply struct {
 	Process   lease.Process
 	Condition Condition
 	Votes     []lease.Process `codec:",omitempty"` // one for each claim
+	Extends   bool            `codec:",omitempty"` // it heeds a renewal's Extension, which release 0.7.1 does not
 
 	Holds      []uint64              `codec:",omitempty"` // one number for each begun session; zero if it does not stand by
 	Candidates []transport.Candidate `codec:",omitempty"` // where it stands by; also in the reply to a first call

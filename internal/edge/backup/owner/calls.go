@@ -87,6 +87,9 @@ func (o *Owner) Call(now mono.Time, to *peer.Peer, request *message.Request) Cal
 	request.Aborted, request.Ended = message.Take(&p.aborted, message.MaxNews), message.Take(&p.ended, message.MaxNews)
 	for _, b := range c.begun {
 		request.Begun, p.newsUntil = append(request.Begun, b.Introduction), now.Add(budget.NewsTime)
+		if p.distant() {
+			b.release()
+		}
 	}
 	for _, asked := range c.asked {
 		request.Proposals = append(request.Proposals, asked.Proposal)

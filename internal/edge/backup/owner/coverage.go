@@ -13,6 +13,7 @@ import (
 // prospect is what would become of a session at its edge's death.
 type prospect struct {
 	heirs   backupPair // that could take it over, if they have room
+	abroad  bool       // one of them could do so after the loss of the edge's whole zone
 	interim bool       // its client might select none of them, and cannot be asked to open a new session
 }
 
@@ -23,6 +24,7 @@ func (owned *session) prospect() (p prospect) {
 	for r := range lease.MaxBackups {
 		if b := owned.leased[r].Load(); b != nil && b.pact.winnable.Load() && l.takes(b.place) {
 			p.heirs[r], p.interim = l.peers[b.place], p.interim && !l.mayStayAt(b.place)
+			p.abroad = p.abroad || b.pact.outlivesZone
 		}
 	}
 	return p
@@ -38,9 +40,15 @@ func (p prospect) choices() (n int) {
 	return n
 }
 
-// Covered shares the backups' room out among the sessions, and returns how many could stay there, and how many only in the interim.
-// It takes the lock itself.
-func (o *Owner) Covered() (lasting, interim int) {
+// Coverage counts an edge's sessions by what they would outlive.
+type Coverage struct {
+	Covered          int // a backup could take them over now, and keep them
+	CoveredInInterim int // others, which a backup could serve until an edge that their clients have selected is back
+	CoveredAbroad    int // a backup in another zone could win them after the loss of this one. It may lack room for them all
+}
+
+// Coverage shares the backups' room out among the sessions, and counts them. It takes the lock itself.
+func (o *Owner) Coverage() (c Coverage) {
 	o.loop.Lock()
 	o.loop.RunTasks()
 	sessions := slices.Collect(maps.Values(o.sessions))
@@ -59,10 +67,13 @@ func (o *Owner) Covered() (lasting, interim int) {
 			}
 		}
 		if p.interim {
-			interim += seated
+			c.CoveredInInterim += seated
 		} else {
-			lasting += seated
+			c.Covered += seated
+		}
+		if p.abroad {
+			c.CoveredAbroad += counts[p]
 		}
 	}
-	return lasting, interim
+	return c
 }

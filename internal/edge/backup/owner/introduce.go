@@ -21,6 +21,18 @@ type introduction struct {
 	done    chan<- struct{} // nil if nobody waits for it
 }
 
+// release ends the wait for the introduction.
+func (b *introduction) release() {
+	if b.done != nil {
+		b.done <- struct{}{}
+		b.done = nil
+	}
+}
+
+// distant reports whether a viewer's answer should not wait for the peer's reply. An introduction that has left
+// arrives before the viewer's check, which goes by way of the viewer. Our own clients repeat theirs.
+func (p *backupPeer) distant() bool { return p.CoversZone() && p.RoundTrip > budget.NearRoundTrip }
+
 func (p *backupPeer) introduce(b *introduction) {
 	b.session.introducing++
 	p.begun = append(p.begun, b)
@@ -42,7 +54,7 @@ func (c *Cover) Introduce(description message.Description, viewing *message.View
 	o.loop.Lock()
 	defer o.loop.Unlock()
 	chosen := o.records(o.choice.Backups(o.loop.Clock.Look(), wish))
-	if wish.Stock && len(chosen) < lease.MaxBackups && o.awaitNewEdges() {
+	if wish.Stock && (len(chosen) < lease.MaxBackups || o.choice.AwaitsZones()) && o.awaitNewEdges() {
 		chosen = o.records(o.choice.Backups(o.loop.Clock.Look(), wish))
 	}
 	if old := o.sessions[replaced]; old != nil {
@@ -135,9 +147,11 @@ func (c *Cover) introduce(earlier *session, d *message.Description, chosen []*ba
 		}
 		if postponed || !p.MayBackUp(mono.Now()) {
 			sent[i].refused = true
-			done <- struct{}{}
+			sent[i].release()
 		} else if p.introduce(sent[i]); l.Stock {
 			p.awaitHandshake(mono.Now())
+		} else if p.distant() {
+			sent[i].release()
 		}
 	}
 
@@ -199,7 +213,5 @@ func (p *backupPeer) introduced(b *introduction, holds []uint64) {
 			b.session.recalls[b.place].begin(mono.Now())
 		}
 	}
-	if b.done != nil {
-		b.done <- struct{}{}
-	}
+	b.release()
 }

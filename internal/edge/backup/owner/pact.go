@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
@@ -19,8 +20,10 @@ const maxLeases = 2 * message.MaxBatch
 
 // pact is the owner's record of an open pact and its sessions.
 type pact struct {
-	id       lease.Pact
-	arbiters []message.Arbiter
+	id           lease.Pact
+	arbiters     []message.Arbiter
+	patience     time.Duration // after which the owner claims it
+	outlivesZone bool          // its backup could win it after the loss of the owner's whole zone
 
 	// Shards use these.
 	until       atomic.Int64                   // as lease.Owner.SendUntil
@@ -102,7 +105,7 @@ func (p *backupPeer) tendPact(now mono.Time) mono.Time {
 // defendPact claims the open pact if the backup is silent, and closes it once it is decided. It returns when it next has something to do.
 func (p *backupPeer) defendPact(now mono.Time) mono.Time {
 	o, t := p.owner, p.pact
-	winner, next := t.panel.Press(now, o.loop.Clock.After(t.renewedAt, budget.OwnerPatience), t.id, o.config.Process)
+	winner, next := t.panel.Press(now, o.loop.Clock.After(t.renewedAt, t.patience), t.id, o.config.Process)
 	if winner == o.config.Process && p.side.State() == lease.Open {
 		p.LostPact(now, t.openedAt.Add(budget.PactInterval))
 		p.newsUntil = now.Add(budget.NewsTime)
@@ -127,9 +130,15 @@ func (p *backupPeer) defendPact(now mono.Time) mono.Time {
 func (p *backupPeer) openPact(now mono.Time) {
 	o := p.owner
 	arbiters := o.choice.Arbiters(p.Peer)
-	p.side.Open(now, o.config.Process, p.Process)
+	panel := o.peers.NewPanel(arbiters)
+	var extension, longerPatience time.Duration
+	if p.CoversZone() {
+		extension, longerPatience = budget.Extension(p.Distance(), panel.Distance())
+	}
+	p.side.Open(now, o.config.Process, p.Process, extension)
 	p.pact = &pact{
-		id: p.side.Pact(), arbiters: arbiters, panel: o.peers.NewPanel(arbiters), bonds: map[message.HoldID]*bond{},
+		id: p.side.Pact(), arbiters: arbiters, panel: panel, bonds: map[message.HoldID]*bond{},
+		patience: budget.OwnerPatience + longerPatience, outlivesZone: p.Extends && o.peers.CouldWinAlone(p.Peer, arbiters),
 		usedAt: now, openedAt: now, renewedAt: o.loop.Clock.Now(), closed: make(chan struct{}),
 	}
 }
@@ -190,10 +199,14 @@ func (p *backupPeer) renewalAnswered(c *Call, reply *message.Reply) {
 }
 
 // successionWith returns the succession of the sessions that have this pact as their first, and another as their second. Shards call it.
+// If only the second backup would outlive the zone, its panel decides.
 func (t *pact) successionWith(second *pact) message.Packed[message.Succession] {
 	known, ok := t.successions.Load(second.id)
 	if !ok {
 		succession := &message.Succession{Pact: lease.Succession(t.id, second.id), Panel: t.arbiters}
+		if second.outlivesZone && !t.outlivesZone {
+			succession.Panel = second.arbiters
+		}
 		packed, err := message.Pack(succession)
 		if err != nil {
 			packed = message.PackLater(succession) // the call that carries it then fails with that error

@@ -21,7 +21,7 @@ type awaitedGrant struct {
 	granted chan struct{}
 }
 
-// Wait returns once the change is safe. A backup that has failed holds it up until the owner has won their pact, after budget.OwnerPatience.
+// Wait returns once the change is safe. A backup that has failed holds it up until the owner has won their pact.
 // Any goroutine but a shard may call it.
 func (r Receipt) Wait(ctx context.Context) error {
 	for _, awaited := range r {

@@ -39,6 +39,8 @@ type Peer struct {
 
 	Member     Member
 	Listed     bool // it is among the members
+	Abroad     bool // it is in another zone
+	Extends    bool // it heeds the extension of a pact's terms
 	Health     Health
 	Process    lease.Process
 	Condition  message.Condition
@@ -71,7 +73,7 @@ func (p *Peer) Answered(calledAt mono.Time, roundTrip time.Duration, reply *mess
 	copy(p.trips[1:], p.trips[:])
 	p.trips[0], p.RoundTrip = roundTrip, min(p.RoundTrip, roundTrip)
 	p.Health, p.Process, p.Condition, p.AnsweredAt = Up, reply.Process, reply.Condition, calledAt
-	if p.Unheard = reply.Unheard; reply.Candidates != nil {
+	if p.Unheard, p.Extends = reply.Unheard, reply.Extends; reply.Candidates != nil {
 		p.Candidates = reply.Candidates
 	}
 }
@@ -91,29 +93,50 @@ func (p *Peer) LostPact(now, restUntil mono.Time) { p.failedAt, p.restUntil = no
 
 // MayBackUp reports whether the peer can be given sessions to back up.
 func (p *Peer) MayBackUp(now mono.Time) bool {
-	return p.Health == Up && p.Condition.Willing && p.RoundTrip <= budget.MaxRoundTrip && now >= p.restUntil && p.AnsweredAt >= p.failedAt
+	return p.Health == Up && p.Condition.Willing && p.InRange() && now >= p.restUntil && p.AnsweredAt >= p.failedAt
 }
+
+// CoversZone reports whether the peer is in another zone, and a pact with it can allow for the distance.
+func (p *Peer) CoversZone() bool { return p.Abroad && p.Extends }
+
+// InRange reports whether the peer is near enough for a pact.
+func (p *Peer) InRange() bool {
+	return p.RoundTrip <= budget.MaxRoundTrip || p.CoversZone() && p.RoundTrip <= budget.FarRoundTrip
+}
+
+// Distance returns the round trip to the peer. A route can grow longer, so only recent calls count.
+func (p *Peer) Distance() time.Duration { return max(p.RoundTrip, slices.Min(p.trips[:])) }
 
 // CouldWin reports whether the peer would win a pact as its backup, with the votes of all the arbiters that it can call.
 func (p *Peer) CouldWin(arbiters []message.Arbiter) bool {
+	return electsBackup(arbiters, func(node string) bool { return !slices.Contains(p.Unheard, node) })
+}
+
+// CouldWinAlone reports whether the peer would still win after the loss of this edge's whole zone.
+func (s *Set) CouldWinAlone(p *Peer, arbiters []message.Arbiter) bool {
+	return p.Abroad && electsBackup(arbiters, func(node string) bool { return s.Find(node).Abroad && !slices.Contains(p.Unheard, node) })
+}
+
+// electsBackup reports whether the votes of some of the arbiters are enough for a backup.
+func electsBackup(arbiters []message.Arbiter, votesFor func(node string) bool) bool {
 	pact := lease.Pact{Owner: 1, Backup: 2}
 	var panel lease.Panel
 	var votes lease.Tally
 	for i, a := range arbiters {
-		if panel[i] = a.Voter; !slices.Contains(p.Unheard, a.Node) {
+		if panel[i] = a.Voter; votesFor(a.Node) {
 			votes[i] = pact.Backup
 		}
 	}
 	return votes.Winner(&panel, pact) == pact.Backup
 }
 
-// JudgesInTime reports whether an owner would have the node's vote before its term ends. A route can grow longer, so only recent calls count.
+// JudgesInTime reports whether an owner would have the node's vote before its term ends.
 // A far node must come clearly nearer, because each change of panels uncovers sessions for a moment.
 func (p *Peer) JudgesInTime() bool {
 	limit := lease.Term - budget.OwnerPatience
 	if p.judgesLate {
 		limit = limit * 3 / 4
 	}
-	p.judgesLate = max(p.RoundTrip, slices.Min(p.trips[:])) > limit
+	p.judgesLate = p.Distance() > limit
 	return !p.judgesLate
 }

@@ -16,15 +16,16 @@ type Set struct {
 	ChangedAt mono.Time // when they last changed
 
 	clock   *loop.Clock
+	zone    string // the edge's own
 	latest  func() []Member
 	added   func(*Peer)
 	members []Member // as of the last Read
 	byName  map[string]*Peer
 }
 
-// NewSet returns an empty Set. One function lists the other nodes that are in service, and the other is told of each new Peer.
-func NewSet(clock *loop.Clock, members func() []Member, added func(*Peer)) *Set {
-	return &Set{clock: clock, latest: members, added: added, byName: map[string]*Peer{}}
+// NewSet returns an empty Set for an edge in a zone. One function lists the other nodes that are in service, and the other is told of each new Peer.
+func NewSet(clock *loop.Clock, zone string, members func() []Member, added func(*Peer)) *Set {
+	return &Set{clock: clock, zone: zone, latest: members, added: added, byName: map[string]*Peer{}}
 }
 
 // Need returns the peer of a name, and keeps in touch with it for a while.
@@ -33,7 +34,7 @@ func (s *Set) Need(name string) *Peer {
 	if p == nil {
 		p = &Peer{Name: name, Index: len(s.byName), RoundTrip: budget.CallTimeout, clock: s.clock}
 		if i := slices.IndexFunc(s.members, func(m Member) bool { return m.Name == name }); i >= 0 {
-			p.Member, p.Listed = s.members[i], true
+			s.list(p, s.members[i])
 		}
 		s.added(p)
 		s.byName[name] = p
@@ -41,6 +42,8 @@ func (s *Set) Need(name string) *Peer {
 	p.Need()
 	return p
 }
+
+func (s *Set) list(p *Peer, m Member) { p.Member, p.Listed, p.Abroad = m, true, m.Zone != s.zone }
 
 // Find returns the peer of a name, or nil if it has never been needed.
 func (s *Set) Find(name string) *Peer { return s.byName[name] }
@@ -61,7 +64,7 @@ func (s *Set) Read(now mono.Time) (members []Member, changed bool) {
 	}
 	for _, m := range members {
 		if p := s.byName[m.Name]; p != nil {
-			p.Member, p.Listed = m, true
+			s.list(p, m)
 		}
 	}
 	s.members, s.ChangedAt = members, now

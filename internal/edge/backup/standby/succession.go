@@ -43,7 +43,9 @@ func (b *Backup) inherit(o *ownerState, won lease.Inheritance) {
 		if c == nil {
 			c = &contest{won: won, wonAt: b.loop.Clock.Now(), succession: r.latest.Succession}
 			if r.latest.Rank != lease.First {
-				c.patience = budget.SecondPatience
+				if c.patience = budget.SecondPatience; o.side.Extension() > 0 {
+					b.yieldToFirst(c, r.latest.Lineup)
+				}
 			} else if incomplete {
 				c.patience = 2 * budget.SecondPatience
 			}
@@ -52,6 +54,16 @@ func (b *Backup) inherit(o *ownerState, won lease.Inheritance) {
 		c.replicas = append(c.replicas, r)
 	}
 	b.loop.Kick()
+}
+
+// yieldToFirst has a backup in another zone outwait the first, if that one's machine still runs it. The first may be slow
+// to claim because it must lower layers, and its viewers are better off in their own zone.
+func (b *Backup) yieldToFirst(c *contest, l *message.Lineup) {
+	for i := 0; l != nil && i < len(l.Places); i++ {
+		if node := l.Places[i].Node; i != l.Owner && node != b.config.Name {
+			b.config.Connect(node, func() { c.patience = budget.StallPatience })
+		}
+	}
 }
 
 // lacksSessions reports whether the owner failed while it was bringing sessions from an earlier pact into this one.
@@ -88,7 +100,7 @@ func (b *Backup) pressContest(now mono.Time, c *contest) (winner lease.Process, 
 	switch due := b.loop.Clock.After(c.wonAt, c.patience); {
 	case len(c.succession.Bytes()) == 0:
 		return b.config.Process, mono.Never
-	case c.patience > 0 && now < due:
+	case c.patience > 0 && now < due && c.panel == nil:
 		return 0, due
 	case now >= b.loop.Clock.After(c.wonAt, budget.AbandonAfter):
 		return peer.Abstention, mono.Never

@@ -35,9 +35,14 @@ type ownerState struct {
 	paused     bool            // its machine has taken that connection, so only its process stands still
 }
 
+// silentAt returns when an owner will have been silent for some time, beyond what the distance between two zones explains.
+func (b *Backup) silentAt(o *ownerState, silence time.Duration) mono.Time {
+	return b.loop.Clock.After(o.heardAt, silence+o.side.Extension())
+}
+
 // heardFrom notes an owner's renewal. If it continues a pact, it was due a renewal's interval after the last.
 func (b *Backup) heardFrom(now mono.Time, o *ownerState, continues bool) {
-	if continues && now > b.loop.Clock.After(o.heardAt, budget.StallGap) {
+	if continues && now > b.silentAt(o, budget.StallGap) {
 		o.stalledAt = now
 	}
 	o.heardAt, o.probed, o.paused = b.loop.Clock.Now(), false, false
@@ -45,7 +50,7 @@ func (b *Backup) heardFrom(now mono.Time, o *ownerState, continues bool) {
 
 // probeMachine finds out whether a silent owner's process still exists, if that is due. Otherwise it returns when it will be.
 func (b *Backup) probeMachine(now mono.Time, o *ownerState) mono.Time {
-	if due := b.loop.Clock.After(o.heardAt, budget.ConnectAfter); now < due {
+	if due := b.silentAt(o, budget.ConnectAfter-o.side.Extension()/3); now < due { // a third is a round trip or more
 		return due
 	}
 	if !o.probed && o.closedAt == 0 {
@@ -93,15 +98,15 @@ func (b *Backup) watch(now mono.Time, o *ownerState) mono.Time {
 
 // claimAt returns when to claim an owner's open pact, unless a renewal comes first.
 func (b *Backup) claimAt(now mono.Time, o *ownerState) mono.Time {
-	due := b.loop.Clock.After(o.heardAt, budget.BackupPatience)
+	due := b.silentAt(o, budget.BackupPatience)
 	if o.paused && o.closedAt == 0 {
-		due = b.loop.Clock.After(o.heardAt, budget.PausePatience)
+		due = b.silentAt(o, budget.PausePatience)
 	}
 	if now.Sub(max(o.stalledAt, b.loop.Clock.WokeAt())) < budget.StallMemory || now >= due && !b.canCarry(o.side.Pact()) {
-		due = b.loop.Clock.After(o.heardAt, budget.StallPatience)
+		due = b.silentAt(o, budget.StallPatience)
 	}
 	if o.closedAt != 0 {
-		due = min(due, max(b.loop.Clock.After(o.heardAt, budget.ClosedPatience), b.loop.Clock.After(o.closedAt, budget.RedialTime)))
+		due = min(due, max(b.silentAt(o, budget.ClosedPatience), b.loop.Clock.After(o.closedAt, budget.RedialTime+o.side.Extension())))
 	}
 	return due
 }

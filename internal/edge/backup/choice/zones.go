@@ -1,0 +1,144 @@
+package choice
+
+import (
+	"cmp"
+	"slices"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/affinity"
+	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/backup/message"
+	"spillway.example/spillway/internal/edge/backup/peer"
+)
+
+// This file lets sessions outlive their zone. That takes an origin and an edge outside it, and a node in a third zone,
+// since two alone could not tell each other's loss from a cut. See journal/lost-zones.md.
+
+// arbitersPerZone leaves one beside the machine of a pact's edge.
+const arbitersPerZone = 2
+
+// zone is the nodes that can fail together.
+type zone struct {
+	name    string
+	members []peer.Member // in the order in which they arbitrate, which is the same at every edge
+	// arbiters are the first of them that are not down. Every edge stays connected to them, so any can claim a succession there at once.
+	arbiters []*peer.Peer
+}
+
+// distant reports whether the zone is known to be too far for a backup, unless there is no nearer one.
+func (z *zone) distant() bool {
+	return !slices.ContainsFunc(z.arbiters, func(p *peer.Peer) bool { return untried(p) || p.RoundTrip <= budget.MaxRoundTrip })
+}
+
+func (c *Ring) zoneOf(name string) *zone {
+	i, _ := slices.BinarySearchFunc(c.zones, name, func(z *zone, name string) int { return cmp.Compare(z.name, name) })
+	return c.zones[i]
+}
+
+// setZones sorts the members into zones, and orders the edges of the others.
+func (c *Ring) setZones(members []peer.Member) {
+	c.zones, c.foreign = nil, nil
+	for _, m := range slices.SortedFunc(slices.Values(members), func(a, b peer.Member) int {
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), arbiterRank(a)-arbiterRank(b), cmp.Compare(a.Name, b.Name))
+	}) {
+		if len(c.zones) == 0 || c.zones[len(c.zones)-1].name != m.Zone {
+			c.zones = append(c.zones, &zone{name: m.Zone})
+		}
+		z := c.zones[len(c.zones)-1]
+		z.members = append(z.members, m)
+	}
+	others := len(c.zones) - rank(slices.ContainsFunc(c.zones, func(z *zone) bool { return z.name == c.Self.Zone }))
+	if c.ZoneOnly || others < 2 || !slices.ContainsFunc(members, func(m peer.Member) bool { return m.Origin && m.Zone != c.Self.Zone }) {
+		c.zones = nil
+		return
+	}
+	before, home := 0, 1
+	for _, m := range members {
+		switch {
+		case !m.Edge:
+		case m.Zone != c.Self.Zone:
+			c.foreign = append(c.foreign, m)
+		default:
+			before, home = before+rank(m.Name < c.Self.Name), home+1
+		}
+	}
+	// The zone's edges begin at even steps round the others, so its loss fills those evenly.
+	slices.SortFunc(c.foreign, func(a, b peer.Member) int { return cmp.Compare(affinity.Position(a.Name), affinity.Position(b.Name)) })
+	start := before * len(c.foreign) / home
+	c.foreign = slices.Concat(c.foreign[start:], c.foreign[:start])
+}
+
+func arbiterRank(m peer.Member) int { return rank(m.Absent, !m.Origin, !m.Relay, m.Edge) }
+
+// listZones lists each zone's arbiters, and the edges in other zones from which new sessions get their second backups.
+func (c *Ring) listZones(now mono.Time) {
+	alive := 0
+	for _, z := range c.zones {
+		z.arbiters = z.arbiters[:0]
+		for _, m := range z.members[:min(len(z.members), searchFactor*arbitersPerZone)] {
+			if len(z.arbiters) == arbitersPerZone {
+				break
+			}
+			if p := c.Peers.Need(m.Name); p.Health != peer.Down {
+				z.arbiters = append(z.arbiters, p)
+			}
+		}
+		alive += rank(z.name != c.Self.Zone && len(z.arbiters) > 0)
+	}
+	if c.abroad = c.abroad[:0]; alive >= 2 && !c.listAbroad(now, false) {
+		c.listAbroad(now, true)
+	}
+}
+
+// listAbroad adds edges of the near zones or of the distant ones, and reports whether one has room. It looks past those that are unusable or full.
+func (c *Ring) listAbroad(now mono.Time, distant bool) bool {
+	wanted, tried, roomy := max(c.spread/2, minSpread), 0, 0
+	for _, m := range c.foreign {
+		if roomy == wanted || tried == searchFactor*wanted {
+			break
+		}
+		if z := c.zoneOf(m.Zone); len(z.arbiters) > 0 && z.distant() == distant {
+			p := c.Peers.Need(m.Name)
+			c.abroad, tried, roomy = append(c.abroad, p), tried+1, roomy+rank(untried(p) || p.MayBackUp(now) && p.Condition.Room > 0)
+		}
+	}
+	return roomy > 0
+}
+
+// AwaitsZones implements Policy.
+func (c *Ring) AwaitsZones() bool {
+	return slices.ContainsFunc(c.abroad, untried) && !slices.ContainsFunc(c.abroad, func(p *peer.Peer) bool { return p.Health == peer.Up })
+}
+
+// zonePanel returns a panel of which a majority outlives any one zone, for a backup in another zone, or nil if there is none. It has
+// a node each from the two edges' zones and from the nearest third. If either of the former has none to spare, the third decides alone.
+func (c *Ring) zonePanel(backup *peer.Peer, without []string) []message.Arbiter {
+	if !backup.CoversZone() {
+		return nil
+	}
+	var voters []*peer.Peer
+	var third *peer.Peer
+	for _, z := range c.zones {
+		var best *peer.Peer
+		for _, p := range z.arbiters {
+			if p != backup && p.Health == peer.Up && p.Listed && !slices.Contains(without, p.Name) &&
+				(best == nil || best.Member.Machine == c.Self.Machine || best.Member.Machine == backup.Member.Machine) {
+				best = p
+			}
+		}
+		switch {
+		case best == nil:
+		case z.name == c.Self.Zone || z.name == backup.Member.Zone:
+			voters = append(voters, best)
+		case third == nil || best.RoundTrip < third.RoundTrip:
+			third = best
+		}
+	}
+	if third == nil {
+		return nil
+	}
+	if len(voters) < 2 {
+		voters = nil
+	}
+	return panelOf(append(voters, third), nil)
+}
