@@ -24,11 +24,17 @@ type backEnd struct {
 	events  []webhook.Payload
 	down    bool
 	onEvent func()
+	rebuff  func(http.ResponseWriter) // if it is set, it answers the next request
 }
 
 func (c *cluster) newBackEnd() *backEnd {
 	b := &backEnd{onEvent: func() {}}
 	server := &http.Server{ReadTimeout: ample, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if rebuff := b.rebuff; rebuff != nil {
+			b.rebuff = nil
+			rebuff(w)
+			return
+		}
 		var event webhook.Payload
 		if b.down || json.NewDecoder(r.Body).Decode(&event) != nil {
 			w.WriteHeader(http.StatusServiceUnavailable)
@@ -212,5 +218,28 @@ func TestAnIdleFarOriginDelaysNoStart(t *testing.T) {
 			t.Error("the start took over 1 s")
 		}
 		c.eventually("the start is sent", func() bool { return receiver.has(webhook.Started) })
+	})
+}
+
+func TestAReceiverThatAsksForAPauseGetsItsEventsAfterwards(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		b := c.newBackEnd()
+		b.rebuff = func(w http.ResponseWriter) {
+			w.Header().Set("Retry-After", "20")
+			w.WriteHeader(http.StatusTooManyRequests)
+		}
+		origin := c.add("all", "origin,edge", b.configure)
+		c.publish(origin, "game", 0)
+		c.eventually("the first attempt is made", func() bool { return b.rebuff == nil })
+		asked := time.Now()
+		c.publish(origin, "cam1", 0)
+		if time.Sleep(19*time.Second - time.Since(asked)); len(b.events) > 0 {
+			t.Errorf("it got %v during the pause", b.events)
+		}
+		if time.Sleep(2 * time.Second); len(b.live()) != 2 {
+			t.Errorf("it has only %v afterwards", b.events)
+		}
 	})
 }

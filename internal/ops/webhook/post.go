@@ -22,6 +22,8 @@ import (
 
 const (
 	postTimeout = 10 * time.Second
+	// longestPause is the longest that a receiver can put events off at a time.
+	longestPause = time.Hour
 	// maxAnswerBytes of an answer are read, so that its connection can be used again.
 	maxAnswerBytes = 4 << 10
 )
@@ -77,7 +79,33 @@ func post(ctx context.Context, client *http.Client, receiver string, ring *secre
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxAnswerBytes) // only the status counts
 	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the receiver answers %d %s", response.StatusCode, http.StatusText(response.StatusCode))
+		return rebuff{response.StatusCode, pauseAfter(response)}
 	}
 	return nil
+}
+
+// rebuff is an answer that is no success.
+type rebuff struct {
+	status int
+	pause  time.Duration // for which the receiver wants no event of any stream
+}
+
+func (r rebuff) Error() string {
+	text := fmt.Sprintf("the receiver answers %d %s", r.status, http.StatusText(r.status))
+	if r.pause > 0 {
+		text += fmt.Sprintf(", and gets nothing for %v", r.pause.Round(time.Second))
+	}
+	return text
+}
+
+// pauseAfter heeds Retry-After and 410. Neither stops the events for good, since a proxy that is set up wrongly may have sent it.
+func pauseAfter(response *http.Response) time.Duration {
+	asked := response.Header.Get("Retry-After")
+	if response.StatusCode == http.StatusGone {
+		return longestPause
+	} else if at, err := http.ParseTime(asked); err == nil {
+		return min(time.Until(at), longestPause)
+	}
+	seconds, _ := strconv.ParseUint(asked, 10, 32) // zero if it is no number, and the largest if it is too large
+	return min(time.Duration(seconds)*time.Second, longestPause)
 }

@@ -3,6 +3,7 @@ package webhook
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -62,17 +63,18 @@ type Service struct {
 	partedAt  time.Time // when a packager last seemed to be beyond a split
 	apartAt   time.Time // when a round last missed an origin
 
-	mu        sync.Mutex
-	tracker   tracker
-	deposited map[string]uint64 // the version that each node of the panel has been left
-	rank      int
-	stored    uint64    // the version up to which events may be sent; zero on the side of a split that sends none
-	roundAt   time.Time // when a round last finished a step
-	ranAt     time.Time // when the process was last seen to run
-	paused    bool      // it has stood still since the last step
-	posting   int
-	delivered map[string]time.Time // by ID
-	stats     Stats
+	mu          sync.Mutex
+	tracker     tracker
+	deposited   map[string]uint64 // the version that each node of the panel has been left
+	rank        int
+	stored      uint64    // the version up to which events may be sent; zero on the side of a split that sends none
+	roundAt     time.Time // when a round last finished a step
+	ranAt       time.Time // when the process was last seen to run
+	paused      bool      // it has stood still since the last step
+	posting     int
+	pausedUntil time.Time            // at the receiver's wish
+	delivered   map[string]time.Time // by ID
+	stats       Stats
 }
 
 // Stats describe an origin's webhooks. Counts run from its start.
@@ -259,7 +261,7 @@ func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (
 
 // startDue is called with mu held.
 func (s *Service) startDue(ctx context.Context) {
-	for s.posting < postsAtOnce && ctx.Err() == nil {
+	for s.posting < postsAtOnce && ctx.Err() == nil && !time.Now().Before(s.pausedUntil) {
 		event, ok := s.tracker.due(time.Now(), s.rank, s.stored)
 		if !ok {
 			return
@@ -278,6 +280,9 @@ func (s *Service) deliver(ctx context.Context, event Event) {
 		s.stats.Delivered++
 	} else if s.stats.Failed++; s.stats.Problem == nil {
 		s.config.Log.Warn("a webhook failed, and will be sent again", "stream", event.Airing.Stream, "error", err)
+	}
+	if refused, ok := errors.AsType[rebuff](err); ok && refused.pause > max(time.Until(s.pausedUntil), 0) {
+		s.pausedUntil = time.Now().Add(refused.pause)
 	}
 	s.stats.Problem = err
 	s.posting--
