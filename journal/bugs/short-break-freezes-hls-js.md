@@ -53,7 +53,7 @@ Letting the old sender's last picture begin a slot would remove only some gaps.
 
 **That was only half of it.** With the bridge, the browser test still froze in 4 of 120 runs on crowded cores. The player's log of one more such freeze showed the rest. When the new sender's first audio is several parts, and comes before its video, hls.js keeps it until it knows the video's time for that discontinuity. It then drops the first part, and loads no more audio.
 Our own player had met that, and asks for playlists without discontinuity tags. Now every script in a page gets those, and the bridge. Other players get neither, since the tags are what the standard asks for, and no such player was seen to freeze.
-Delaying requests at random had not shown this, in 160 breaks of a player with the tags.
+The test then passed 96 runs of 96 on crowded cores. Delaying requests at random had not shown this fault, in 160 breaks of a player with the tags.
 
 ## The cost
 
