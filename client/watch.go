@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"slices"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
@@ -62,7 +61,6 @@ func signaller(client *http.Client, token string) dial.Signaller {
 
 // Viewer is a running subscription. It is safe for concurrent use.
 type Viewer struct {
-	streams  []string
 	driver   *watchDriver
 	core     *viewer.Viewer // owned by driver.loop
 	messages messageFilter
@@ -76,8 +74,8 @@ func Watch(ctx context.Context, endpoint string, options WatchOptions) (*Viewer,
 	if err != nil {
 		return nil, err
 	}
-	v := &Viewer{streams: config.Target.Streams(), messages: messageFilter{readers: map[string]timed.Reader{}}}
-	v.driver = newWatchDriver(signaller(options.HTTPClient, options.Token), v.streams)
+	v := &Viewer{messages: messageFilter{readers: map[string]timed.Reader{}}}
+	v.driver = newWatchDriver(signaller(options.HTTPClient, options.Token))
 	v.driver.onRefusal = options.OnRefusal
 	v.core = viewer.New(config, v.driver, v.driver)
 	v.driver.start(v.core)
@@ -111,12 +109,9 @@ func (o WatchOptions) config(endpoint string) (viewer.Config, error) {
 	identity, err := transport.NewIdentity()
 	return viewer.Config{
 		Target: target, Offer: offer, Options: dial.Options{TCP: o.TCP},
-		Identity: identity, Patient: o.Wait, Seed: rand.Uint64(),
+		Identity: identity, Patient: o.Wait, Lines: true, Seed: rand.Uint64(),
 	}, err
 }
-
-// Streams returns the names of the streams, in the order of the endpoint's "streams" parameter.
-func (v *Viewer) Streams() []string { return slices.Clone(v.streams) }
 
 // Next waits for the next frame of any stream. It goes on waiting through a move to
 // another edge. It fails when the context ends, after Close, and when the viewer has
@@ -139,28 +134,6 @@ func (v *Viewer) Next(ctx context.Context) (Frame, error) {
 		}
 	}
 	return Frame{}, context.Cause(v.driver.life)
-}
-
-// SetLayers changes the highest wanted layers: one for all streams, or one for each.
-// A stream changes at its next keyframe. The choice holds after a move, even if telling the present edge failed.
-func (v *Viewer) SetLayers(ctx context.Context, layers ...int) error {
-	if err := context.Cause(v.driver.life); err != nil {
-		return err
-	}
-	var locations []string
-	var doors dial.Doors
-	var choice dial.LayerChoice
-	var err error
-	v.driver.loop.Do(func(mono.Time) {
-		if locations, err = v.core.SetLayers(layers); err == nil {
-			v.driver.choice = dial.LayerChoice{Layers: slices.Repeat(layers, len(v.streams)/len(layers)), Serial: v.driver.choice.Serial + 1}
-			doors, choice = v.core.Doors(), v.driver.choice
-		}
-	})
-	for _, location := range locations {
-		err = errors.Join(err, v.driver.signaller.SetLayers(ctx, location, doors, choice))
-	}
-	return err
 }
 
 // Stats returns the viewer's figures so far.

@@ -36,7 +36,6 @@ func (f Frame) Audio() bool { return f.Codec == media.Opus.String() }
 // watchDriver runs a viewer on real sockets and the real clock, and queues its frames.
 type watchDriver struct {
 	signaller dial.Signaller
-	streams   []string
 	onRefusal func(*RefusedError)
 	loop      *dial.Loop
 	core      *viewer.Viewer // owned by the loop
@@ -46,15 +45,14 @@ type watchDriver struct {
 	end       context.CancelCauseFunc
 
 	// The loop owns the rest.
-	left    chan struct{}    // closed when the latest DELETE has finished; nil before any
-	setback error            // the latest
-	choice  dial.LayerChoice // the latest of SetLayers
+	left    chan struct{} // closed when the latest DELETE has finished; nil before any
+	setback error         // the latest
 }
 
-func newWatchDriver(signaller dial.Signaller, streams []string) *watchDriver {
-	d := &watchDriver{signaller: signaller, streams: streams, connected: make(chan struct{}, 1)}
+func newWatchDriver(signaller dial.Signaller) *watchDriver {
+	d := &watchDriver{signaller: signaller, connected: make(chan struct{}, 1)}
 	d.frames = newFrameQueue(func(stream string) {
-		d.loop.Post(func(now mono.Time) { d.core.AskKeyframe(now, slices.Index(streams, stream)) })
+		d.loop.Post(func(now mono.Time) { d.core.AskKeyframe(now, slices.Index(d.core.Target().Streams(), stream)) })
 	})
 	d.life, d.end = context.WithCancelCause(context.Background())
 	return d
@@ -66,16 +64,18 @@ func (d *watchDriver) start(core *viewer.Viewer) {
 }
 
 func (d *watchDriver) Request(_ mono.Time, url, offer string, done func(mono.Time, *dial.Grant, error)) {
-	offered := d.choice.Serial
 	go func() {
 		ctx, cancel := context.WithTimeout(d.life, viewer.RequestTimeout)
 		defer cancel()
 		grant, err := d.signaller.Post(ctx, url, offer)
-		d.loop.Do(func(now mono.Time) {
-			if done(now, grant, err); err == nil && d.choice.Serial != offered {
-				go d.signaller.SetLayers(d.life, grant.Location, d.core.Doors(), d.choice) //nolint:errcheck // the next session will have them
-			}
-		})
+		d.loop.Do(func(now mono.Time) { done(now, grant, err) })
+	}()
+}
+
+func (d *watchDriver) Patch(_ mono.Time, location string, doors dial.Doors, choice dial.Choice, done func(mono.Time, bool, error)) {
+	go func() {
+		whole, err := d.signaller.Choose(d.life, location, doors, choice)
+		d.loop.Do(func(now mono.Time) { done(now, whole, err) })
 	}()
 }
 
@@ -95,7 +95,7 @@ func (d *watchDriver) Frame(_ mono.Time, stream int, c media.Codec, frame *assem
 	if err != nil {
 		data = nil
 	}
-	d.frames.put(Frame{Stream: d.streams[stream], Codec: c.String(), Key: frame.Key, Timestamp: frame.Timestamp, Data: data})
+	d.frames.put(Frame{Stream: d.core.Target().Stream(stream), Codec: c.String(), Key: frame.Key, Timestamp: frame.Timestamp, Data: data})
 }
 
 // Admitted passes on why some of a session's streams have no picture.

@@ -84,7 +84,8 @@ func TestLipSyncWithSlowVideoACachedStartAndASwitch(t *testing.T) {
 	defer loop.Do(func(mono.Time) { e.Close() })
 
 	for layer := range 2 {
-		s.must(signaller.SetLayers(t.Context(), grant.Location, dial.Doors{}, dial.LayerChoice{Layers: []int{layer}}))
+		_, err := signaller.Choose(t.Context(), grant.Location, dial.Doors{}, dial.Choice{Layers: []int{layer}})
+		s.must(err)
 		var heard ear
 		listen := func() bool {
 			loop.Do(func(mono.Time) { heard = *e })

@@ -90,7 +90,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 		}
 	}
 	v.cover.Admit(request, offered)
-	video, audio := v.sender.Sources()
+	answer := v.sender.Answer(offered)
 	if open := func() error { return v.open(offered.Remote) }; kind == provisional {
 		err = e.roster.enter(v, open)
 	} else if err = e.roster.seat(v, e.limit(played)-int(e.reservations.claims.Load()), open); errors.Is(err, errFull) {
@@ -106,7 +106,7 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 	e.reach.Try(mono.Now())
 	e.newcomers.Try(mono.Now())
 	return signal.Grant{
-		Session: v.session.ID(), Serial: v.entry.serial, Answer: offered.Answer(v.session.Local(), video, audio), NotLive: notLive, Keyless: keyless,
+		Session: v.session.ID(), Serial: v.entry.serial, Answer: answer(v.session.Local()), NotLive: notLive, Keyless: keyless,
 		Stagger: time.Duration(v.seating.number) * e.joins.MoverGap(), Fingerprint: offered.Remote.Fingerprint,
 	}, nil
 }

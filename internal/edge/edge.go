@@ -8,7 +8,6 @@ package edge
 
 import (
 	"cmp"
-	"context"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -147,22 +146,3 @@ func (e *Edge) Load() signal.Load {
 
 // Movers returns how many viewers the edge has taken from others so far.
 func (e *Edge) Movers() int { return int(e.movers.Load()) }
-
-// Choose changes the highest layers that a viewer wants, and whose audio it gets.
-func (e *Edge) Choose(ctx context.Context, session string, choice signal.Choice) error {
-	v := e.roster.find(session)
-	if v == nil {
-		return errNoViewer
-	}
-	if len(choice.Layer) > 1 && len(choice.Layer) != len(v.entry.streams) {
-		return signal.Refuse(signal.BadRequest, "%d layers for %d streams", len(choice.Layer), len(v.entry.streams))
-	}
-	if len(choice.Mute) > 1 && len(choice.Mute) != len(v.entry.streams) {
-		return signal.Refuse(signal.BadRequest, "mute has %d items for %d streams", len(choice.Mute), len(v.entry.streams))
-	}
-	return v.change(ctx, func(now mono.Time) {
-		if v.sender.Choose(choice) {
-			v.plan(now)
-		}
-	})
-}

@@ -52,21 +52,21 @@ type standby struct {
 	*transport.Session
 	edge    *Edge
 	viewing *backup.Viewing // nil until it is taken over
-	release func()          // ends its claim on its streams
+	held    *heldStreams
 
 	fingerprint string // of its viewer's certificate
 }
 
 // StandBy implements backup.Edge.
 func (e *Edge) StandBy(d *backup.Description, watcher transport.StandbyWatcher) (backup.Standby, error) {
-	release := e.holdStreams(d)
-	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Remote, releasingWatcher{watcher, release})
+	held := e.holdStreams(d)
+	session, err := e.endpoint.StandBy(d.Session, d.Local, d.Remote, releasingWatcher{watcher, held.release})
 	if err != nil {
-		release()
+		held.release()
 		return nil, err
 	}
 	session.SetRestartedFrom(d.RestartedFrom)
-	return standby{Session: session, edge: e, release: release, fingerprint: d.Remote.Fingerprint}, nil
+	return standby{Session: session, edge: e, held: held, fingerprint: d.Remote.Fingerprint}, nil
 }
 
 // TakeOver seats the viewer like any that is failing over.
@@ -168,7 +168,7 @@ func (s standby) turnAway(m backup.Migration) {
 }
 
 func (s standby) resume(m backup.Migration, handler transport.Handler) error {
-	s.release() // its viewer, if there is one, is in the roster
+	s.held.release() // its viewer, if there is one, is in the roster
 	if m.Secrets == nil {
 		return errors.New("the session's keys did not come")
 	}
@@ -187,6 +187,7 @@ func (s standby) viewer(m backup.Migration) *viewer {
 	v.seating.played.Store(true)
 	v.cover.Inherit(m)
 	v.sender.Restore(m)
+	v.entry.streams.Store(new(v.sender.Watched()))
 	v.begin(sender.Arrival{
 		At: mono.Now(), Moved: true,
 		Fresh: !moved && overload.IsFresh(time.Duration(m.History.Watched)*time.Millisecond+m.StoppedAt.Sub(m.StatedAt)),

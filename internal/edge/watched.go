@@ -18,7 +18,7 @@ import (
 func (e *Edge) Watched() (streams []media.StreamID, audiences []affinity.Audience) {
 	viewers := map[media.StreamID]int{}
 	e.roster.each(func(v *viewer) {
-		for _, id := range v.entry.streams {
+		for _, id := range *v.entry.streams.Load() {
 			viewers[id]++
 		}
 	})
@@ -53,16 +53,48 @@ type streamCounts struct {
 	parts    map[part]int
 }
 
-// holdStreams keeps a backed-up session's streams at the edge until release is called, which may be done more than once.
-func (e *Edge) holdStreams(d *backup.Description) (release func()) {
+// heldStreams keeps one backed-up session's streams at the edge.
+type heldStreams struct {
+	edge *Edge
+
+	mu    sync.Mutex
+	parts []part // nil once they are released
+}
+
+func (e *Edge) holdStreams(d *backup.Description) *heldStreams {
 	parts := make([]part, len(d.Streams))
 	for i, stream := range d.Streams {
 		parts[i] = part{media.StreamID{Broadcast: d.Broadcast, Stream: stream}, i < len(parts)-d.NoVideo, i < len(parts)-d.NoAudio}
 	}
+	e.hold(parts)
+	return &heldStreams{edge: e, parts: parts}
+}
+
+func (e *Edge) hold(parts []part) {
 	for _, id := range e.backedUp.add(parts, 1) {
 		e.Subscribe(id)
 	}
-	return sync.OnceFunc(func() { e.backedUp.add(parts, -1) })
+}
+
+// add holds those of some parts that are not held yet.
+func (h *heldStreams) add(parts []part) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if before := h.parts; before != nil {
+		h.parts = slices.Concat(before, slices.DeleteFunc(parts, func(p part) bool { return slices.Contains(before, p) }))
+		h.edge.hold(h.parts)
+		h.edge.backedUp.add(before, -1)
+	}
+}
+
+// release may be called more than once.
+func (h *heldStreams) release() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.parts != nil {
+		h.edge.backedUp.add(h.parts, -1)
+		h.parts = nil
+	}
 }
 
 // add changes the counts of a session's streams, and returns those that had none.

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/internal/rtc/bulletin"
 )
 
 const (
@@ -84,6 +85,19 @@ func (e knowingEdge) checkFetched(streams []media.StreamID) error {
 // listing lists the live streams, and says whether the edge would know of all.
 func (n *Node) listing(broadcasts []string) (frontdoor.Listing, error) {
 	n.awaitFleet(func() bool { return len(n.lowest().Streams()) == 0 })
+	return n.listNow(broadcasts)
+}
+
+// bulletins is the edge's edge.Lister.
+func (n *Node) bulletins(broadcasts []string) func(media.StreamID) bulletin.List {
+	listing, err := n.listNow(broadcasts)
+	if err != nil {
+		return nil
+	}
+	return listing.Bulletin
+}
+
+func (n *Node) listNow(broadcasts []string) (frontdoor.Listing, error) {
 	partial := n.lowest().MayMissStreams() // before the list, which may be newer
 	streams, audioOnly, err := n.liveStreams(broadcasts...)
 	if err != nil {

@@ -208,7 +208,9 @@ func (n *Node) serve() error {
 	tokens := n.verifier()
 	n.holders = frontdoor.NewHolders(tokens, n.session)
 	n.watchFiles()
-	n.service().Open(n.calls)
+	if n.service().Open(n.calls); n.edge != nil {
+		n.edge.TellViewers(n.bulletins)
+	}
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Proxied: p.URL != "", Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
 		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Homes: n.homes.sample, Unaccounted: n.unaccounted, FedAt: n.loads().FedAt, Draining: n.drain.begun.Load, Log: n.log,
@@ -251,6 +253,9 @@ func (n *Node) Shards() (threads []int, busy float64) {
 
 // Failed yields the error of a listener that has stopped by itself.
 func (n *Node) Failed() <-chan error { return n.failed }
+
+// Frozen returns how many of the edge's viewers count as frozen.
+func (n *Node) Frozen() int { return n.edge.Stats().Frozen }
 
 // Audience returns how many viewers the node has, and how many it has taken from other edges so far.
 func (n *Node) Audience() (viewers, movers int) {

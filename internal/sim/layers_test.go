@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"context"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -25,9 +23,7 @@ func (w *world) restless(crowd audience, length time.Duration) {
 						v.core.AskKeyframes(now)
 						return
 					}
-					for _, location := range must(v.core.SetLayers(layers)) {
-						go v.signaller.SetLayers(context.Background(), location, v.core.Doors(), dial.LayerChoice{Layers: layers}) //nolint:errcheck // its edge may be down
-					}
+					must(0, v.core.Want(now, must(v.core.Target().WithLayers(layers)).Wishes(), nil))
 				})
 			})
 		}

@@ -21,6 +21,7 @@ type record struct {
 	sessions   []session
 	migrations []session // of any of them, to a backup edge
 	frames     []shown
+	pauses     []span // in which it asked for no video
 }
 
 type setback struct {
@@ -70,13 +71,22 @@ func (r *record) framesIn(s span) []shown {
 	return r.frames[first(s.from):first(s.to)]
 }
 
-// gaps yields the time after each frame: until the next, or until the viewer left or the present.
+// gaps yields the time after each frame: until the next, or until the viewer left or the present. Its pauses are left out.
 func (r *record) gaps() iter.Seq[span] {
 	return func(yield func(span) bool) {
 		for i, frame := range r.frames {
 			gap := span{frame.at, min(r.left, now())}
 			if i+1 < len(r.frames) {
 				gap.to = r.frames[i+1].at
+			}
+			for _, pause := range r.pauses {
+				if !pause.overlaps(gap) {
+					continue
+				}
+				if gap.from < pause.from && !yield(span{gap.from, pause.from}) {
+					return
+				}
+				gap.from = min(pause.to, gap.to)
 			}
 			if !yield(gap) {
 				return

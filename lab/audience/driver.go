@@ -57,6 +57,18 @@ func (d driver) Wire(edge string, receiver dial.Receiver) dial.Wire {
 	return w
 }
 
+func (d driver) Patch(now mono.Time, location string, doors dial.Doors, choice dial.Choice, done func(mono.Time, bool, error)) {
+	door, _, _ := strings.Cut(location, "/session/")
+	cut := d.path.cut | d.audience.cut(door, mono.Now())
+	d.afterUplink(now, func() {
+		whole, err := false, fmt.Errorf("cut off from %s", door)
+		if cut == 0 {
+			whole, err = d.signaller().Choose(d.audience.life, location, doors, choice)
+		}
+		d.post(func(answeredAt mono.Time) { done(answeredAt, whole, err) })
+	})
+}
+
 func (d driver) Leave(location string) {
 	door, _, _ := strings.Cut(location, "/session/")
 	if d.spec.Conduct.curt() || (d.path.cut|d.audience.cut(door, mono.Now()))&link.Up != 0 {

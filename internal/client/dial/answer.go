@@ -26,6 +26,9 @@ type Answer struct {
 	Backups []transport.Candidate
 	// Lines are in the order of the answer. One that was rejected or is inactive has no formats.
 	Lines []Line
+	// TellsLive says that the edge tells which streams are live. LateBase is zero unless lines may be added, and is as in sdp.LateSSRCs.
+	TellsLive bool
+	LateBase  uint32
 
 	backupRanks []int // for each of the Backups, its edge's place in the session's URL
 }
@@ -42,6 +45,8 @@ func ParseAnswer(text string) (*Answer, error) {
 		answer.Lines = append(answer.Lines, readLine(section))
 	}
 	answer.readTransport(description.Attributes)
+	base, tells := description.First(sdp.Lines)
+	answer.TellsLive, answer.LateBase = tells, number[uint32](base)
 	switch {
 	case answer.Ufrag == "" || answer.Password == "":
 		return nil, errors.New("the answer has no ICE credentials")

@@ -12,29 +12,34 @@ import (
 
 // doAtAnyDoor sends a request about a session to the door that granted it, and to the next whenever one fails or is slow.
 // Of refusals, only one with the final status settles it.
-func (s Signaller) doAtAnyDoor(ctx context.Context, method, location string, doors Doors, contentType, body string, final int) (err error) {
+func (s Signaller) doAtAnyDoor(ctx context.Context, method, location string, doors Doors, contentType, body string, final int) (reply response, err error) {
+	type outcome struct {
+		response
+		err error
+	}
 	untried := doors.sessionURLs(location, len(doors.All)+1)
-	outcomes := make(chan error, len(untried))
+	outcomes := make(chan outcome, len(untried))
 	for waiting := 0; len(untried)+waiting > 0; {
 		var hedge <-chan time.Time
 		if len(untried) > 0 {
 			url := untried[0]
 			untried, waiting, hedge = untried[1:], waiting+1, time.After(retry.HedgeAfter)
 			go func() {
-				_, err := s.do(ctx, method, url, contentType, body)
-				outcomes <- err
+				reply, err := s.do(ctx, method, url, contentType, body)
+				outcomes <- outcome{reply, err}
 			}()
 		}
 		select {
 		case <-hedge:
-		case err = <-outcomes:
+		case got := <-outcomes:
+			reply, err = got.response, got.err
 			if refusal, refused := errors.AsType[*RefusedError](err); err == nil || refused && refusal.Status == final {
-				return err
+				return reply, err
 			}
 			waiting--
 		}
 	}
-	return err
+	return reply, err
 }
 
 // sessionURLs returns a session's location, and the same at other doors, up to so many in all.

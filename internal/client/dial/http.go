@@ -138,7 +138,7 @@ func (s Signaller) Leave(location string, otherDoors ...string) {
 	defer cancel()
 	if location != "" {
 		usable := Doors{configured: []string{location}}.Usable(otherDoors)
-		_ = s.doAtAnyDoor(ctx, http.MethodDelete, location, Doors{All: usable}, "", "", http.StatusNotFound)
+		_, _ = s.doAtAnyDoor(ctx, http.MethodDelete, location, Doors{All: usable}, "", "", http.StatusNotFound)
 	}
 }
 

@@ -75,6 +75,7 @@ type Local struct {
 	transport.Credentials
 	Identity *transport.Identity
 	Overlaps bool // its offer has the flags sdp.Overlap, sdp.Names and sdp.AsksAgain
+	Lines    bool // and sdp.Lines
 }
 
 // NewLocal draws fresh ICE credentials. An identity may serve any number of sessions.
@@ -101,6 +102,9 @@ func (l Local) Offer(lines []Line) string {
 	w.line("\r\na=msid-semantic: WMS")
 	if l.Overlaps {
 		w.line("a=" + sdp.Overlap + "\r\na=" + sdp.Names + "\r\na=" + sdp.AsksAgain)
+	}
+	if l.Lines {
+		w.line("a=" + sdp.Lines)
 	}
 	for mid, line := range lines {
 		w.WriteString(line.header)

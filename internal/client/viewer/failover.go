@@ -338,7 +338,7 @@ func (s *session) noteDrain(now mono.Time, picture *receiveTrack, timestamp uint
 	}
 	s.handOverAt = min(s.handOverAt, now.Add(drainWait))
 	for other := range s.pictures() {
-		if !other.handOver.set {
+		if !other.handOver.set && other.wanted() {
 			return
 		}
 	}
@@ -348,7 +348,7 @@ func (s *session) noteDrain(now mono.Time, picture *receiveTrack, timestamp uint
 // replaces reports whether s has taken over every line that old has shown.
 func (s *session) replaces(old *session) bool {
 	for i := range s.tracks {
-		if old.tracks[i].shown && !s.tracks[i].shown {
+		if old.tracks[i].shown && !s.tracks[i].shown && s.tracks[i].wanted() {
 			return false
 		}
 	}

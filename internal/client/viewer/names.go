@@ -74,7 +74,7 @@ func (v *Viewer) sightings(now mono.Time) []media.Sighting {
 	}
 	if s := v.current; s != nil && s.failure == nil && now < s.deadline() {
 		for t := range s.pictures() {
-			if len(t.names) > 0 && list[t.line].Name != 0 { // a keyframe of the next publication may be under way
+			if len(t.names) > 0 && list[t.line].Name != 0 && t.wanted() { // a keyframe of the next publication may be under way
 				list[t.line].Name, list[t.line].Age = t.names[len(t.names)-1].name, media.StillPlaying
 			}
 		}

@@ -61,7 +61,7 @@ func (v *Viewer) explain(now mono.Time) mono.Time {
 		return next
 	}
 	for i := range v.current.tracks {
-		if t := &v.current.tracks[i]; t.backlog.since != 0 && !t.backlog.explained {
+		if t := &v.current.tracks[i]; t.backlog.since != 0 && !t.backlog.explained && t.wanted() {
 			next = min(next, t.explain(now))
 		}
 	}

@@ -21,6 +21,7 @@ type offered struct {
 	retry.Offer
 	local dial.Local
 	named []media.Sighting // the last frame of each line
+	lines lines
 }
 
 // ask sends an offer if one is due, and returns when the next is.
@@ -51,14 +52,15 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 }
 
 func (v *Viewer) post(now mono.Time, offer retry.Offer, done func(mono.Time, offered, *dial.Grant, error)) {
-	asked := offered{offer, dial.NewLocal(v.config.Identity), v.sightings(now)}
-	asked.local.Overlaps = true
+	mediaLines, lines := v.offeredLines()
+	asked := offered{offer, dial.NewLocal(v.config.Identity), v.sightings(now), lines}
+	asked.local.Overlaps, asked.local.Lines = true, v.config.Lines || v.config.Follow
 	url := v.config.Target.url(offer.Door, v.ticket(), v.resumeAfter(now), asked.named...)
 	if offer.HasTurn() {
 		path, query, _ := strings.Cut(url, "?")
 		url = strings.TrimSuffix(path+"?turn=1&"+query, "&")
 	}
-	v.driver.Request(now, url, asked.local.Offer(v.config.Offer.lines), func(now mono.Time, grant *dial.Grant, err error) {
+	v.driver.Request(now, url, asked.local.Offer(mediaLines), func(now mono.Time, grant *dial.Grant, err error) {
 		done(now, asked, grant, err)
 	})
 }

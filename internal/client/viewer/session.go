@@ -38,7 +38,8 @@ type session struct {
 	grant    *dial.Grant
 	edge     string // that granted it
 	location string
-	tracks   []receiveTrack // one per offered line
+	tracks   []receiveTrack // one for each of the viewer's lines, whether or not the session has it
+	lines    lines
 	bytes    uint64
 	source   transport.Candidate // of the last packet that was not STUN
 
@@ -77,8 +78,9 @@ func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Gr
 		tentative: grant, minBitrate: grant.MinBitrate, watchdog: retry.Watchdog{Stagger: grant.Stagger},
 		handOverAt: mono.Never, interval: cmp.Or(v.config.FeedbackInterval, browserFeedback),
 		overlaps: slices.ContainsFunc(asked.named, func(last media.Sighting) bool { return last.Age == media.StillPlaying }),
-		tracks:   make([]receiveTrack, len(v.config.Offer.lines)),
+		tracks:   make([]receiveTrack, len(v.config.Offer.lines)), lines: asked.lines,
 	}
+	v.wishing.mayAdd = v.wishing.mayAdd || grant.Answer.LateBase != 0
 	for i, offered := range v.config.Offer.lines {
 		t := &s.tracks[i]
 		*t = receiveTrack{session: s, line: i, stream: i % v.config.Target.streams, audio: offered.Audio}
@@ -86,7 +88,7 @@ func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Gr
 	// Some servers reorder the lines, so they are matched by kind.
 	for _, line := range grant.Answer.Lines {
 		for i := range s.tracks {
-			if t := &s.tracks[i]; t.audio == line.Audio && !t.answered {
+			if t := &s.tracks[i]; t.audio == line.Audio && !t.answered && slices.Contains(s.lines.streams, t.stream) {
 				t.answer(line)
 				break
 			}
@@ -180,6 +182,7 @@ func (s *session) RTCP(now mono.Time, compound []byte) {
 		var report rtcp.SenderReport
 		if header.Type == rtcp.TypeSenderReport && report.Unmarshal(compound[:size]) == nil {
 			s.noteSenderReport(now, &report)
+			s.readNews(now, &report)
 		}
 		compound = compound[size:]
 	}

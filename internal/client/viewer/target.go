@@ -19,7 +19,8 @@ type Target struct {
 	doors   dial.Doors
 	path    string
 	query   url.Values
-	streams int
+	wanted  []wanted
+	streams int // their number
 }
 
 // ParseTarget takes a WHEP endpoint, and the base URLs of other front doors that serve the same path.
@@ -29,37 +30,27 @@ func ParseTarget(endpoint string, doors []string) (Target, error) {
 	if err != nil {
 		return Target{}, err
 	}
-	t := Target{doors: all, path: path, query: query}
-	if t.streams = len(t.Streams()); t.streams > signal.MaxStreams {
-		return Target{}, fmt.Errorf("%d streams are more than the %d that a session carries", t.streams, signal.MaxStreams)
+	streams := []string{path[strings.LastIndex(path, "/")+1:]}
+	if listed := query["streams"]; listed != nil {
+		streams = strings.Split(strings.Join(listed, ","), ",")
 	}
-	return t, nil
+	if len(streams) > signal.MaxStreams {
+		return Target{}, fmt.Errorf("%d streams are more than the %d that a session carries", len(streams), signal.MaxStreams)
+	}
+	return Target{doors: all, path: path, query: query, wanted: readWishes(streams, query), streams: len(streams)}, nil
 }
 
-// Streams returns the streams' names. Without a "streams" parameter there is one, named by the end of the path.
+// Streams returns the streams' names by their places, with any that have been dropped. Without a "streams" parameter there is one, named by the end of the path.
 func (t Target) Streams() []string {
-	if listed := t.query["streams"]; listed != nil {
-		return strings.Split(strings.Join(listed, ","), ",")
+	names := make([]string, len(t.wanted))
+	for i, w := range t.wanted {
+		names[i] = w.Stream
 	}
-	return []string{t.path[strings.LastIndex(t.path, "/")+1:]}
+	return names
 }
 
-// WithLayers returns a target that asks for at most the given layers: one for all streams, or one for each.
-func (t Target) WithLayers(layers []int) (Target, error) {
-	if len(layers) != 1 && len(layers) != t.streams {
-		return Target{}, fmt.Errorf("%d layers were given for %d streams", len(layers), t.streams)
-	}
-	items := make([]string, len(layers))
-	for i, layer := range layers {
-		if layer < 0 || layer >= media.MaxLayers {
-			return Target{}, fmt.Errorf("layer %d is not between 0 and %d", layer, media.MaxLayers-1)
-		}
-		items[i] = strconv.Itoa(layer)
-	}
-	t.query = maps.Clone(t.query)
-	t.query.Set("layer", strings.Join(items, ","))
-	return t, nil
-}
+// Stream returns the name of one.
+func (t Target) Stream(place int) string { return t.wanted[place].Stream }
 
 // ticket names the edge that a viewer is leaving. Only one that has played may use it to be let in ahead of newcomers.
 type ticket struct {
@@ -83,26 +74,21 @@ func (t Target) url(door string, ticket ticket, after []cursor, sightings ...med
 		query.Del("edge") // the first choice has had its turn
 	}
 	if slices.ContainsFunc(after, func(c cursor) bool { return c.set }) {
-		items := make([]string, len(after))
-		for i, c := range after {
-			if c.set {
-				items[i] = strconv.FormatUint(uint64(c.timestamp), 10)
-			}
-		}
-		query.Set("after", strings.Join(items, ","))
+		t.set(query, "after", func(i int) string { return when(after[i].set, strconv.FormatUint(uint64(after[i].timestamp), 10)) })
 	}
 	for kind, key := range []string{"seen", "heard"} {
-		items := make([]string, t.streams)
-		for line, s := range sightings {
-			if s.Name != 0 && line/t.streams == kind {
-				age := strconv.FormatInt(min(s.Age.Milliseconds(), math.MaxUint32), 10)
-				if s.Age == media.StillPlaying {
-					age = "playing"
-				}
-				items[line%t.streams] = fmt.Sprintf("%d:%d:%s", s.Name, s.Timestamp, age)
-				query.Set(key, strings.Join(items, ","))
+		t.set(query, key, func(i int) string {
+			line := kind*t.streams + i
+			if line >= len(sightings) || sightings[line].Name == 0 {
+				return ""
 			}
-		}
+			s := sightings[line]
+			age := strconv.FormatInt(min(s.Age.Milliseconds(), math.MaxUint32), 10)
+			if s.Age == media.StillPlaying {
+				age = "playing"
+			}
+			return fmt.Sprintf("%d:%d:%s", s.Name, s.Timestamp, age)
+		})
 	}
 	return strings.TrimSuffix(door+t.path+"?"+query.Encode(), "?")
 }

@@ -162,7 +162,9 @@ func (t *receiveTrack) changeFormat(now mono.Time, header *rtp.Header) bool {
 	t.count(&t.session.viewer.past)
 	t.codec, t.progressed = t.formats[i].codec, now
 	// Asking for a lost start would hide from the lab how a server copes with browsers.
-	config := assemble.Config{Codec: t.codec, Patience: videoPatience, AwaitStart: true, Deliver: t.deliver}
+	s, stream, audio := t.session, t.stream, t.audio // the track moves when a stream is added
+	deliver := func(now mono.Time, frame *assemble.Frame) { s.track(stream, audio).deliver(now, frame) }
+	config := assemble.Config{Codec: t.codec, Patience: videoPatience, AwaitStart: true, Deliver: deliver}
 	switch {
 	case t.red != 0:
 		config.Patience = redPatience
@@ -228,7 +230,7 @@ func (t *receiveTrack) tick(now mono.Time) (next mono.Time) {
 
 func (t *receiveTrack) keyframeDue(now mono.Time) mono.Time {
 	switch {
-	case now.Sub(t.heard) > keySilence:
+	case now.Sub(t.heard) > keySilence, !t.wanted():
 		return mono.Never
 	case t.assembler.NeedsKey():
 		return t.asked.Add(keyRetry)

@@ -26,6 +26,8 @@ type Driver interface {
 	Request(now mono.Time, url, offer string, done func(now mono.Time, grant *dial.Grant, err error))
 	// Wire opens the media path of a session that the named edge has granted.
 	Wire(edge string, receiver dial.Receiver) dial.Wire
+	// Patch sends a choice as dial.Signaller.Choose does, and then calls done as the viewer's owner.
+	Patch(now mono.Time, location string, doors dial.Doors, choice dial.Choice, done func(now mono.Time, whole bool, err error))
 	// Leave deletes a session.
 	Leave(location string)
 }
@@ -59,6 +61,8 @@ type Config struct {
 	Patient bool
 	// Stock has it wait for a silent edge's handshake as a plain WHEP page does, which has no other edge to turn to.
 	Stock bool
+	// Lines has it ask to be told which streams are live, and to add streams later. With Follow it also adds those that become live, as the watch page does.
+	Lines, Follow bool
 	// FeedbackInterval is the time between transport-cc reports; zero means a browser's.
 	FeedbackInterval time.Duration
 	// Seed fixes the jitter of retries.
@@ -95,6 +99,10 @@ type Viewer struct {
 	received    []cursor // one per stream: its newest whole video frame in any session, played or not
 	listening   []cursor // one per stream: how far its sound has gone past its last picture
 
+	wishing wishing
+	news    news
+	random  *rand.Rand
+
 	unanswered []mono.Time // when each offer under way was sent, in order
 
 	admitted   int   // sessions so far
@@ -107,6 +115,7 @@ type Viewer struct {
 // New returns a viewer whose first Tick sends its offer.
 func New(config Config, driver Driver, observer Observer) *Viewer {
 	v := &Viewer{config: config, driver: driver, observer: observer, policy: retry.New(rand.New(rand.NewPCG(config.Seed, 0)).Float64)}
+	v.random = rand.New(rand.NewPCG(config.Seed, 1))
 	v.cursors = make([]cursor, len(config.Offer.lines))
 	v.played = make([]played, len(config.Offer.lines))
 	v.received = make([]cursor, config.Target.streams)
@@ -123,7 +132,13 @@ func (v *Viewer) Tick(now mono.Time) mono.Time {
 	if v.closed {
 		return mono.Never
 	}
-	next := v.supervise(now)
+	next := v.follow(now)
+	for _, s := range v.sessions() {
+		if s != nil {
+			next = min(next, s.tell(now))
+		}
+	}
+	next = min(next, v.supervise(now))
 	for _, s := range v.sessions() {
 		if s != nil {
 			next = min(next, s.tick(now))
@@ -139,22 +154,6 @@ func (v *Viewer) Tick(now mono.Time) mono.Time {
 		next = min(next, v.lastWord.at)
 	}
 	return min(next, v.explain(now))
-}
-
-// SetLayers changes the layers that later offers ask for. It returns the locations of the sessions that
-// exist. The caller has to tell those, and any that comes of an offer under way.
-func (v *Viewer) SetLayers(layers []int) (locations []string, err error) {
-	target, err := v.config.Target.WithLayers(layers)
-	if err != nil {
-		return nil, err
-	}
-	v.config.Target = target
-	for _, s := range v.sessions() {
-		if s != nil {
-			locations = append(locations, s.location)
-		}
-	}
-	return locations, nil
 }
 
 // Doors returns the front doors that the viewer knows of.
@@ -209,6 +208,9 @@ func (v *Viewer) drop(s *session) {
 	s.count(&v.past)
 	s.peer.Close()
 	v.driver.Leave(s.location)
+	if v.current == nil {
+		v.wishing.settle(v.wishing.revision, nil) // the next offer has them
+	}
 }
 
 func (v *Viewer) end(now mono.Time, err error) {

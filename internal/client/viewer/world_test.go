@@ -174,6 +174,8 @@ func (w *world) Request(now mono.Time, target, _ string, done func(mono.Time, *d
 	w.at(answered, func(now mono.Time) { done(now, grant, err) })
 }
 
+func (w *world) Patch(mono.Time, string, dial.Doors, dial.Choice, func(mono.Time, bool, error)) {}
+
 func (w *world) Wire(name string, receiver dial.Receiver) dial.Wire {
 	e := w.edges[slices.IndexFunc(w.edges, func(e *edge) bool { return e.name == name })]
 	e.viewer = receiver

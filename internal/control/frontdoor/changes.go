@@ -109,7 +109,7 @@ func (o *changeOrder) of(session string) *lastChanges {
 func (d SessionService) serveChanges(calls *rpc.Endpoint) {
 	order := &changeOrder{edge: d.Edge, sessions: map[string]*lastChanges{}}
 	renewCall.Handle(calls, inOrder(order, d.renew, func(renewReply) bool { return true }))
-	layersCall.Handle(calls, inOrder(order, d.setLayers, func(struct{}) bool { return true }))
+	layersCall.Handle(calls, inOrder(order, d.setLayers, func(layersReply) bool { return true }))
 	iceCall.Handle(calls, inOrder(order, d.patchICE, func(reply iceReply) bool { return reply.Fragment != "" })) // candidates have no order
 }
 
@@ -142,11 +142,13 @@ func (r renewRequest) touches() []signal.Aspect { return []signal.Aspect{signal.
 func (r iceRequest) touches() []signal.Aspect   { return []signal.Aspect{signal.ItsCredentials} }
 
 func (r layersRequest) touches() (touched []signal.Aspect) {
-	if len(r.Choice.Layer) > 0 {
-		touched = append(touched, signal.ItsLayers)
-	}
-	if len(r.Choice.Mute) > 0 {
-		touched = append(touched, signal.ItsMuting)
+	c := &r.Choice
+	for aspect, items := range [...]int{
+		signal.ItsLayers: len(c.Layer), signal.ItsMuting: len(c.Mute), signal.ItsPausing: len(c.Pause), signal.ItsHeights: len(c.Height), signal.ItsStreams: len(c.Streams) + len(c.Drop),
+	} {
+		if items > 0 {
+			touched = append(touched, signal.Aspect(aspect))
+		}
 	}
 	return touched
 }

@@ -181,7 +181,7 @@ func allowAnyOrigin(header http.Header) {
 	header.Set("Access-Control-Allow-Origin", "*")
 	header.Set("Access-Control-Expose-Headers",
 		"Location, ETag, Link, Retry-After, Accept-Post, Accept-Patch, WWW-Authenticate, "+
-			"Spillway-Edge, Spillway-Origin, Spillway-Origins, Spillway-Resume, Spillway-Only, Spillway-Shared, Spillway-Ticket, Spillway-Not-Live, Spillway-Keyless, Spillway-Min-Bitrate, Spillway-Stagger, Spillway-Held")
+			"Spillway-Edge, Spillway-Origin, Spillway-Origins, Spillway-Resume, Spillway-Only, Spillway-Lines, Spillway-Shared, Spillway-Ticket, Spillway-Not-Live, Spillway-Keyless, Spillway-Min-Bitrate, Spillway-Stagger, Spillway-Held")
 	header.Set("Cache-Control", "no-store")
 }
 

@@ -47,7 +47,7 @@ func (h holding) owesReason() bool {
 
 func viewerHolding(request signal.WatchRequest) holding {
 	held := holding{needs: token.Scope{Action: token.Watch, Broadcast: request.Broadcast}, holder: request.Holder}
-	if len(request.Streams) == 1 {
+	if len(request.Streams) == 1 && !request.Open {
 		held.needs.Stream = request.Streams[0].Stream
 	}
 	return held

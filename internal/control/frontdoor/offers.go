@@ -128,6 +128,8 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	request.Moved, request.Replaces, request.Vouched = caller.moved(), caller.replaces, caller.comesFrom(d.config.Members())
+	request.Follows = sdp.HasFlag(request.Offer, sdp.Lines)
+	request.Open = request.Follows && caller.scope.Stream == ""
 	if caller.replaces != "" {
 		caller.prefer = d.holderOf(r.Context(), caller.replaces, caller.ticket)
 	}

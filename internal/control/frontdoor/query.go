@@ -1,6 +1,7 @@
 package frontdoor
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strconv"
@@ -28,25 +29,26 @@ func parseSubscriptions(broadcast, stream string, query url.Values) ([]signal.Su
 	if len(layers) == 1 {
 		layers = slices.Repeat(layers, len(streams))
 	}
-	mutes := items(query, "mute")
-	if slices.ContainsFunc([][]string{layers, afters, seen, heard, mutes}, func(list []string) bool { return len(list) != 0 && len(list) != len(streams) }) {
-		return nil, signal.Refuse(signal.BadRequest, "layer=, after=, seen=, heard= and mute= take one item for each of the %d streams; an item may be empty", len(streams))
+	mutes, pauses, heights := items(query, "mute"), items(query, "pause"), items(query, "height")
+	if slices.ContainsFunc([][]string{layers, afters, seen, heard, mutes, pauses, heights}, func(list []string) bool { return len(list) != 0 && len(list) != len(streams) }) {
+		return nil, signal.Refuse(signal.BadRequest, "layer=, after=, seen=, heard=, mute=, pause= and height= take one item for each of the %d streams; an item may be empty", len(streams))
 	}
 	subscriptions := make([]signal.Subscription, len(streams))
 	for i, stream := range streams {
-		subscriptions[i] = signal.Subscription{Stream: stream, Layer: topLayer}
-		layer, err := number("layer", layers, i)
-		if err != nil {
+		layer, badLayer := number("layer", layers, i)
+		height, badHeight := number("height", heights, i)
+		mute, badMute := number("mute", mutes, i)
+		pause, badPause := number("pause", pauses, i)
+		if err := cmp.Or(badLayer, badHeight, badMute, badPause); err != nil {
 			return nil, err
 		}
+		subscriptions[i] = signal.Subscription{Stream: stream, Layer: topLayer, Muted: mute != nil && *mute != 0, Paused: pause != nil && *pause != 0}
 		if layer != nil {
 			subscriptions[i].Layer = int(min(*layer, topLayer))
 		}
-		mute, err := number("mute", mutes, i)
-		if err != nil {
-			return nil, err
+		if height != nil {
+			subscriptions[i].Height = int(*height)
 		}
-		subscriptions[i].Muted = mute != nil && *mute != 0
 		if subscriptions[i].After, err = number("after", afters, i); err != nil {
 			return nil, err
 		}
@@ -72,7 +74,7 @@ func parseStreams(inPath string, query url.Values) ([]string, error) {
 		return nil, signal.Refuse(signal.BadRequest, "name the streams either as /whep/{broadcast}/{stream} or as /whep/{broadcast}?streams=a,b")
 	case len(streams) > signal.MaxStreams:
 		return nil, signal.Refuse(signal.BadRequest, "a session can have at most %d streams", signal.MaxStreams)
-	case len(slices.Compact(slices.Sorted(slices.Values(streams)))) < len(streams):
+	case repeats(streams):
 		return nil, signal.Refuse(signal.BadRequest, "streams= names a stream twice")
 	}
 	return streams, nil

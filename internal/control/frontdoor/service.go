@@ -31,14 +31,9 @@ const (
 	failedCall  rpc.Method[string, struct{}]                       = "source-failed"
 	endCall     rpc.Method[string, struct{}]                       = "end"
 	renewCall   rpc.Method[renewRequest, renewReply]               = "renew"
-	layersCall  rpc.Method[layersRequest, struct{}]                = "layers"
+	layersCall  rpc.Method[layersRequest, layersReply]             = "layers"
 	iceCall     rpc.Method[iceRequest, iceReply]                   = "ice"
 )
-
-type layersRequest struct {
-	Session string
-	Choice  signal.Choice
-}
 
 type iceRequest struct {
 	Session  string
@@ -56,7 +51,7 @@ type iceReply struct {
 type Edge interface {
 	Watch(signal.WatchRequest) (signal.Grant, error)
 	// These three return once the change would outlast the edge's failure.
-	Choose(ctx context.Context, session string, choice signal.Choice) error
+	Choose(ctx context.Context, session string, choice signal.Choice) (lines int, err error)
 	Renew(ctx context.Context, session string, holder signal.Holder, serial uint32, ending bool) error
 	EndSession(ctx context.Context, session string) error
 
@@ -229,11 +224,4 @@ func (d SessionService) end(ctx context.Context, id string) (struct{}, error) {
 	}
 	session.CloseForPeer() // it is a sender's, or has just ended
 	return struct{}{}, nil
-}
-
-func (d SessionService) setLayers(ctx context.Context, request layersRequest) (struct{}, error) {
-	if d.Edge == nil {
-		return struct{}{}, signal.Refuse(signal.BadRequest, "only a viewer's session has layers to choose")
-	}
-	return struct{}{}, d.Edge.Choose(ctx, request.Session, request.Choice)
 }

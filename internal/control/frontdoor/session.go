@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -123,7 +122,7 @@ func (d *Door) patchICE(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// patchJSON renews a session's token, or changes its layers or the audio that it gets.
+// patchJSON renews a session's token, or changes what its viewer wants.
 func (d *Door) patchJSON(w http.ResponseWriter, r *http.Request) error {
 	body, err := readBody(w, r, maxPatch)
 	if err != nil {
@@ -134,18 +133,12 @@ func (d *Door) patchJSON(w http.ResponseWriter, r *http.Request) error {
 		Renew bool
 	}
 	malformed := json.Unmarshal([]byte(body), &change)
-	if malformed == nil && change.Renew && change.Layer == nil && change.Mute == nil {
+	request := layersRequest{Session: r.PathValue("session"), Choice: change.Choice, Whole: true}
+	switch chooses := len(request.touches()) > 0; {
+	case malformed != nil || change.Renew == chooses:
+		return errBadChoice
+	case change.Renew:
 		return d.renewToken(w, r, change.Serial)
 	}
-	if malformed != nil || change.Renew || len(change.Layer)+len(change.Mute) == 0 || slices.ContainsFunc(change.Layer, func(layer int) bool { return layer < 0 }) {
-		return signal.Refuse(signal.BadRequest, `the body must be like {"layer":[2,0]}: one number from 0 up for each stream; or like {"mute":[true,false]}; or else {"renew":true}`)
-	}
-	for i, layer := range change.Layer {
-		change.Layer[i] = min(layer, topLayer)
-	}
-	if _, err := callToChange(d, r, layersCall, layersRequest{r.PathValue("session"), change.Choice}); err != nil {
-		return err
-	}
-	w.WriteHeader(http.StatusNoContent)
-	return nil
+	return d.choose(w, r, request)
 }

@@ -21,6 +21,9 @@ const (
 	ItsLayers
 	ItsMuting
 	ItsCredentials
+	ItsPausing
+	ItsHeights
+	ItsStreams
 	aspects
 )
 

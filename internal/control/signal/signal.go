@@ -11,6 +11,9 @@ import (
 // MaxStreams is the most streams in one viewer session.
 const MaxStreams = 8
 
+// MaxLines is the most streams that a session can have had, with those that it has dropped.
+const MaxLines = 16
+
 // LongestInLine is how long a front door may hold an offer back, from when it reached the machine. That leaves time to join within the 3 s that it is promised.
 const LongestInLine = 1610 * time.Millisecond
 
@@ -53,6 +56,8 @@ type WatchRequest struct {
 	PlayoutDelay time.Duration `codec:",omitempty"`
 	// Vouched says that the viewer's ticket names only edges that the door knows of. So it comes from no part of the fleet that has gone unnoticed.
 	Vouched bool `codec:",omitempty"`
+	// Follows says that the viewer is to be told which streams are live. With Open it may add streams, since its token is for the whole broadcast.
+	Follows, Open bool `codec:",omitempty"`
 }
 
 // The limits of WatchRequest.PlayoutDelay. At zero, a browser would stop keeping audio and video in step.
@@ -70,6 +75,10 @@ type Subscription struct {
 	Seen, Heard media.Sighting `codec:",omitempty"`
 	// Muted says that its audio is not to be sent until the viewer asks for it.
 	Muted bool `codec:",omitempty"`
+	// Paused says the same of its video.
+	Paused bool `codec:",omitempty"`
+	// Height, unless it is zero, is how many pixels high the video is shown. The lowest layer that has so many is the highest wanted.
+	Height int `codec:",omitempty"`
 }
 
 // Choice is a viewer's change to its session. Each list has an item for each stream, one for all, or none to change nothing.
@@ -78,6 +87,13 @@ type Choice struct {
 	Mute  []bool // as Subscription.Muted
 	// Serial, unless it is zero, numbers the viewer's choices, so that one which a slow door brings late is ignored.
 	Serial uint32
+
+	Pause  []bool `codec:",omitempty"` // as Subscription.Paused
+	Height []int  `codec:",omitempty"` // as Subscription.Height
+	Drop   []bool `codec:",omitempty"` // nothing of the stream is wanted, and no room is kept for it
+	// Streams names the session's streams in order, and then any that are to be added. After is as in a Subscription, and counts only for those.
+	Streams []string  `codec:",omitempty"`
+	After   []*uint32 `codec:",omitempty"`
 }
 
 // Grant is an accepted offer.

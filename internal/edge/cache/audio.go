@@ -21,6 +21,9 @@ func NewAudioCursor(picture *Cursor) AudioCursor {
 	return AudioCursor{picture: picture, position: beginning}
 }
 
+// Rebase says where the picture's cursor is, after that has moved in memory.
+func (c *AudioCursor) Rebase(picture *Cursor) { c.picture = picture }
+
 // CameSince reports whether the edge has received audio of the stream since the given time.
 func (c *AudioCursor) CameSince(at mono.Time) bool {
 	if c.picture.publication == nil {

@@ -43,6 +43,7 @@ type Cursor struct {
 	id          media.StreamID
 	publication *Publication // as of the latest Follow
 	resumption
+	suspension
 
 	target *Track // the layer to move to; nil for the lowest
 	track  *Track // the layer being sent; nil while waiting for a keyframe
@@ -90,10 +91,10 @@ func NewCursor(now mono.Time, store *Store, id media.StreamID, after *uint32) Cu
 // all that is read between two calls is of one publication, whenever its sender leaves.
 func (c *Cursor) Follow() {
 	old := c.publication
-	if old != nil && !old.over.Load() {
+	if old != nil && !old.over.Load() && !c.dropped {
 		return
 	}
-	if c.publication = c.store.Publication(c.id); c.publication == old {
+	if c.publication = c.current(); c.publication == old {
 		return
 	}
 	if c.track != nil {
@@ -111,10 +112,15 @@ func (c *Cursor) Follow() {
 func (c *Cursor) Publication() *Publication { return c.publication }
 
 // Layer returns the layer being sent, or nil.
-func (c *Cursor) Layer() *Track { return c.track }
+func (c *Cursor) Layer() *Track {
+	if c.paused {
+		return nil
+	}
+	return c.track
+}
 
 // Rank returns the place of that layer in the viewer's ladder, or -1.
-func (c *Cursor) Rank() int { return RankIn(c.Layers(), c.track) }
+func (c *Cursor) Rank() int { return RankIn(c.Layers(), c.Layer()) }
 
 // Target returns the layer last aimed at, or nil.
 func (c *Cursor) Target() *Track { return c.target }
@@ -126,7 +132,7 @@ func (c *Cursor) OnTarget() bool {
 
 // CatchUpRate returns the bit/s that the viewer takes beyond its layer's rate, while it catches up.
 func (c *Cursor) CatchUpRate() int {
-	if c.track == nil || c.caughtUp {
+	if c.track == nil || c.caughtUp || c.paused {
 		return 0
 	}
 	return (catchUp - 1) * c.track.Rate()
@@ -140,7 +146,7 @@ func (c *Cursor) Cap(capped bool) { c.capped = capped }
 
 // Next takes the frame that is due, if any, and returns it with the position to stamp it with.
 func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
-	if now < c.due || !c.placed() || c.publication == nil || c.lastSent != nil || c.parked || c.passOver(now) || c.gathers(now) {
+	if now < c.due || !c.placed() || c.publication == nil || c.lastSent != nil || c.parked || c.paused || c.passOver(now) || c.gathers(now) {
 		return nil, 0
 	}
 	track, f := c.choose(now)
@@ -256,7 +262,7 @@ func (c *Cursor) take(now mono.Time, track *Track, f *Frame) {
 	c.stamp += (c.stamp ^ f.Position) & 1 // so that it is even, as positions are
 	c.due = max(c.due, now.Add(-burst)).Add(step.Duration())
 	c.caughtUp = !c.restamp && c.caughtUp || newest.Position-f.Position <= media.Ticks(burst) || f.Key && f.Position > c.joined
-	c.doubt, c.taken = doubtOf(f), f.number
+	c.doubt, c.taken, c.returning = doubtOf(f), f.number, false
 	c.track, c.former, c.next, c.position, c.restamp, c.skipping = track, former{}, f.number+1, f.Position, false, false
 }
 
@@ -287,7 +293,7 @@ func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 	}
 	newest := target.newest.Load().Position
 	switch key := target.key.Load(); {
-	case !c.begun && c.placed() && c.openingKey(now, target, c.position) != nil:
+	case (!c.begun || c.returning && c.track == nil) && c.placed() && c.openingKey(now, target, c.position) != nil:
 		return freshen(now, target, longestGroup) // it is about to start from the cache
 	case c.track == nil:
 		return target

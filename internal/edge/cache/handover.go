@@ -11,10 +11,10 @@ const handOverLead = media.Second / 2
 // HandOver ends the cursor where another edge will begin: at the first keyframe,
 // on any layer, after the position that it returns. The viewer misses no frame and gets none twice.
 // A cursor that has yet to begin ends at once, since its viewer will ask for the same start elsewhere.
-// So does one between two senders, whose viewer is to resume after its last frame.
+// So does one that is paused or between two senders, whose viewer is to resume after its last frame.
 func (c *Cursor) HandOver() (after media.Position, playing bool) {
 	p := c.publication
-	if p == nil || !c.begun || !c.inside {
+	if p == nil || !c.begun || !c.inside || c.paused {
 		c.handOver, c.stop = beginning, beginning
 		return c.reached() &^ 1, false // an odd CSRC would be a name
 	}

@@ -122,7 +122,7 @@ func (c *Cursor) Place(audio *AudioCursor) Place {
 		}
 	}
 	if reached != beginning {
-		place.After = new(uint32(reached + c.shift))
+		place.After = new(uint32(c.recent(reached) + c.shift))
 	}
 	return place
 }
@@ -194,7 +194,7 @@ func (c *Cursor) needsNoKeyframe(now mono.Time, layer *Track) bool {
 // MissedKeyframe reports whether a migrated cursor must pass over a keyframe that came as the last edge
 // failed, while the sender takes no requests and its next is far off. Only the viewer knows whether it has had that one.
 func (c *Cursor) MissedKeyframe() bool {
-	if c.begun || c.migrated == nil || c.migrated.Parked || c.migrated.Seen.Name != 0 || len(c.Layers()) == 0 {
+	if c.begun || c.paused || c.migrated == nil || c.migrated.Parked || c.migrated.Seen.Name != 0 || len(c.Layers()) == 0 {
 		return false
 	}
 	layer := cmp.Or(c.target, c.Layers()[0])

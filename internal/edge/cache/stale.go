@@ -33,7 +33,7 @@ const (
 
 // Waited returns how long a viewer that had caught up has been kept waiting for its next frame.
 func (c *Cursor) Waited(now mono.Time) time.Duration {
-	if c.track == nil || !c.caughtUp {
+	if c.track == nil || !c.caughtUp || c.paused {
 		return 0
 	}
 	f := c.track.at(c.next)
@@ -52,7 +52,7 @@ func (c *Cursor) Waited(now mono.Time) time.Duration {
 // If the keyframe that it counted on does not come, the viewer takes the group up again, and catches up as a joiner does.
 // Transit says how long some bytes would take to reach the viewer, beyond its path's own delay.
 func (c *Cursor) SkipStale(now mono.Time, transit func(bytes int) time.Duration) {
-	if c.track == nil {
+	if c.track == nil || c.paused {
 		return
 	}
 	c.noteShortage(now, transit)
@@ -161,7 +161,7 @@ func (c *Cursor) Lateness(now mono.Time, f *media.Frame) time.Duration {
 
 // Behind is the lateness of the last frame taken, whether or not the viewer was live.
 func (c *Cursor) Behind(now mono.Time) time.Duration {
-	if c.track == nil {
+	if c.track == nil || c.paused {
 		return 0
 	}
 	return c.track.lateness(now, c.position)

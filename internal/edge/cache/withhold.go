@@ -18,7 +18,7 @@ func (c *Cursor) Begun() bool { return c.begun }
 // It does the same for a viewer who has asked again, if that has named its last frame in this publication.
 func (c *Cursor) Park(now mono.Time) bool {
 	resumes := c.migrated != nil || c.seen.Name == c.Followed() && c.seen.Age != media.StillPlaying
-	if c.begun || c.parked || !resumes || c.lastSent != nil || c.Followed() == 0 || c.canOpen(now) {
+	if c.begun || c.parked || c.paused || !resumes || c.lastSent != nil || c.Followed() == 0 || c.canOpen(now) {
 		return false
 	}
 	c.parked = true
@@ -60,7 +60,7 @@ func (c *Cursor) SetCutOff(cutOff bool) { c.cutOff = cutOff }
 
 // AwaitsRenewal reports whether a guarded cursor has a keyframe that it may take only under a later lease.
 func (c *Cursor) AwaitsRenewal() (waits bool) {
-	if !c.guarded || c.cutOff {
+	if !c.guarded || c.cutOff || c.paused {
 		return false
 	}
 	for _, layer := range c.publication.allLayers() {

@@ -167,12 +167,12 @@ func (c *Cover) Tick(now mono.Time) bool {
 	if c.awaitsKeys {
 		change, waiting := c.sender.ParkStreams(now)
 		c.awaitsKeys = waiting
-		c.note(change)
+		c.Note(change)
 	}
 	if c.inherited {
 		c.wakeTracks(now)
 	}
-	c.note(c.sender.PublicationsChanged())
+	c.Note(c.sender.PublicationsChanged())
 	switch right := c.backups.Step(now, c.conn, c); {
 	case c.state == keying && !c.finishHandshake(now, right):
 		return false
@@ -212,7 +212,7 @@ func (c *Cover) review(now mono.Time) {
 	c.serveInterim(now)
 	c.backups.NoteSeated(c.session.Seated())
 	c.backups.NotePath(c.conn.Path())
-	c.note(c.sender.GuardKeyframes(c.backups.Near))
+	c.Note(c.sender.GuardKeyframes(c.backups.Near))
 	c.relieveSSRCs(now)
 }
 

@@ -13,7 +13,7 @@ func (c *Cover) relieveSSRCs(now mono.Time) {
 		c.backups.ForgetJumps(now)
 		return
 	}
-	c.note(c.sender.RestIdleTracks(now))
+	c.Note(c.sender.RestIdleTracks(now))
 	if c.sender.ExerciseSSRCs(now) {
 		c.exercises++
 	}

@@ -27,7 +27,8 @@ func (c *Cover) State(withSecrets bool) backup.State {
 // Changed has the backups sent the session's state soon.
 func (c *Cover) Changed() { c.backups.Changed() }
 
-func (c *Cover) note(change sender.Change) {
+// Note acts on a change of the sender's state.
+func (c *Cover) Note(change sender.Change) {
 	switch change {
 	case sender.Changed:
 		c.backups.Changed()

@@ -53,3 +53,11 @@ func (l *DownTrack) Prefetch() {
 	prefetch.Slice(l.history.frames[next:end])
 	prefetch.Slice(l.history.marks[next:end])
 }
+
+// Forget lets go of an idle video track's frames. None of their packets can be repaired after that.
+func (l *DownTrack) Forget() {
+	if l.history.count > 0 {
+		l.history.count, l.tail = 0, 0
+		clear(l.history.frames[:])
+	}
+}

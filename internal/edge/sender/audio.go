@@ -121,11 +121,14 @@ func (tx *Sender) OwesFeedback(now mono.Time) bool {
 	return tx.link.Overdue(now) && !tx.owesOnlyAudio(now)
 }
 
-// owesOnlyAudio reports whether all the viewer's senders have paused, and it has acknowledged all its video.
+// owesOnlyAudio reports whether all the viewer's senders or lines have paused, and it has acknowledged all its video.
 // A viewer cannot report the loss of the last audio packet before a pause, and no edge sends that again, so its silence proves nothing.
 func (tx *Sender) owesOnlyAudio(now mono.Time) bool {
 	for i := range tx.streams {
 		s := &tx.streams[i]
+		if s.suspended() && (s.sound == nil || s.muted) {
+			continue
+		}
 		if p := s.frames.Publication(); p != nil && now.Sub(p.LiveAt()) < liveness.UnansweredDoubt {
 			return false
 		}

@@ -76,12 +76,12 @@ func (d *demand) lowered() int { return int(d.steps.Load()) }
 func (d *demand) state(streams []stream, budget int) {
 	var mean, peak [overload.Bottom + 1]overload.Rate
 	var peakSending, sending, catchUp overload.Rate
-	var trueSize overload.Rate // of the lowest layers
-	payload, lowest, risen := 0, 0, false
+	var trueSize overload.Rate                     // of the lowest layers
+	payload, lowest, kept, risen := 0, 0, 0, false // kept is the payload for which paused lines keep room
 	for i := range streams {
 		s := &streams[i]
 		p := s.frames.Publication()
-		if p == nil || len(s.frames.Layers()) == 0 && !p.SoundOnly() || s.muted && s.soundOnly() {
+		if p == nil || len(s.frames.Layers()) == 0 && !p.SoundOnly() || s.muted && (s.listening || p.SoundOnly()) {
 			continue
 		}
 		var sound overload.Rate
@@ -93,18 +93,24 @@ func (d *demand) state(streams []stream, budget int) {
 		for steps := range mean {
 			mean[steps], peak[steps] = mean[steps].Plus(sound), peak[steps].Plus(sound)
 		}
-		if s.soundOnly() {
+		if s.listening || p.SoundOnly() {
 			payload, lowest = payload+p.Audio().Rate(), lowest+p.Audio().Rate()
 			continue
 		}
 		layers := s.frames.Layers()
-		top := min(s.wanted, len(layers)-1)
+		top := s.top(layers)
+		if s.paused {
+			top, kept = 0, kept+layers[0].Rate()
+		}
 		payload, lowest = payload+layers[top].Rate(), lowest+layers[0].Rate()
 		trueSize = trueSize.Plus(Tariff{}.Track(layers[0], 0))
 		for steps := range mean {
 			layer := layers[max(top-steps, 0)]
 			mean[steps] = mean[steps].Plus(d.tariff.Track(layer, 0))
 			peak[steps], risen = peak[steps].Plus(d.tariff.Track(layer, layer.Rise())), risen || layer.Rise() > 0
+		}
+		if s.paused {
+			continue
 		}
 		layer := cmp.Or(s.frames.Layer(), s.frames.Target(), layers[0])
 		present := d.tariff.Track(layer, 0)
@@ -119,6 +125,7 @@ func (d *demand) state(streams []stream, budget int) {
 		d.payload = min(payload, max(budget, lowest))
 	}
 	share := float64(d.payload) / float64(payload)
+	d.payload -= kept
 	d.mean.follow(&mean, false, share, sending.Bits)
 	d.peak.follow(&peak, risen, share, peakSending.Bits)
 	d.surcharge.Store(int64(d.mean.taken[overload.Bottom].Load().Bits * (1 - trueSize.Bits/mean[overload.Bottom].Bits)))

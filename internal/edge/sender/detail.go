@@ -22,13 +22,16 @@ func (tx *Sender) Detail(now mono.Time, limits Limits) (detail audience.Detail) 
 	}
 	for i := range tx.streams {
 		s := &tx.streams[i]
+		if s.dropped {
+			continue
+		}
 		described := audience.Stream{Name: s.id.Stream, Layer: -1, Why: audience.NotLive}
 		if p := s.frames.Publication(); p != nil && tx.link != nil {
 			described.Layer, described.Layers = s.frames.Rank(), len(s.frames.Layers())
 			described.Why = tx.explainLayer(now, s, described.Layer, described.Layers, limits)
 		}
 		if s == tx.main() {
-			detail.Main = i
+			detail.Main = len(detail.Streams)
 		}
 		detail.Streams = append(detail.Streams, described)
 	}
@@ -50,7 +53,7 @@ func (tx *Sender) explainLayer(now mono.Time, s *stream, rank, layers int, limit
 		return audience.Switching
 	case rank == layers-1:
 		return audience.Best
-	case rank >= s.wanted:
+	case rank >= s.top(s.frames.Layers()):
 		return audience.Chosen
 	case !canRise(0):
 		return audience.SenderStalled

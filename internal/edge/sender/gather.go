@@ -27,7 +27,7 @@ func (tx *Sender) gather(now mono.Time) {
 	batch, limit, main := &tx.shard.batch, tx.link.Allowance(now), tx.main()
 	for i := range tx.streams {
 		s := &tx.streams[i]
-		if s.listening || s.videoRests {
+		if s.listening || s.videoRests || s.paused {
 			s.frames.Resume()
 		}
 		if s.sound != nil {
@@ -56,7 +56,7 @@ func (tx *Sender) gather(now mono.Time) {
 		tx.shared.starts.add(now, now.Sub(tx.progress.asked))
 		tx.firstFrame.Store(int64(max(now.Sub(tx.progress.asked), 1)))
 		tx.progress.asked = 0
-	case main.frames.Publication() == nil || main.frames.AwaitsNextKey():
+	case main.frames.Publication() == nil || main.frames.AwaitsNextKey() || main.paused:
 		tx.progress.asked = now // the wait for a sender, or for its next keyframe, is not the edge's
 	}
 	for i := range tx.streams {

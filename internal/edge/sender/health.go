@@ -36,7 +36,7 @@ type health struct {
 	// idle is set if none of the viewer's streams had had a sender for OffAirAfter by then. The shard keeps in liveAt when one last had.
 	idle   atomic.Bool
 	liveAt mono.Time
-	// senderSilentAt is when the main picture's sender was last found silent. Only the shard uses it.
+	// senderSilentAt is when the main picture's sender was last found silent, or its line paused. Only the shard uses it.
 	senderSilentAt mono.Time
 }
 
@@ -80,7 +80,7 @@ func (tx *Sender) notePictureLost(now mono.Time, s *stream) {
 func (tx *Sender) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, budget int, limits Limits) {
 	var frozenAt mono.Time
 	lowest := 0
-	if p := main.frames.Publication(); p == nil || now.Sub(p.LiveAt()) >= frozenAfter {
+	if p := main.frames.Publication(); p == nil || now.Sub(p.LiveAt()) >= frozenAfter || main.paused {
 		tx.health.senderSilentAt = now
 	}
 	for _, demand := range demands {

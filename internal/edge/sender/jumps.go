@@ -49,12 +49,12 @@ func (tx *Sender) wakefulCounts(yield func(jumps *uint8) bool) {
 	}
 }
 
-// restIdleTracks reports whether it has put a track to rest. Video that has played at this edge cannot rest, since it may yet be repaired.
+// restIdleTracks reports whether it has put a track to rest. Video that has played at this edge cannot rest while it may yet be repaired.
 func (s *stream) restIdleTracks(now, came mono.Time) (changed bool) {
 	if s.sound != nil && !s.sound.rests && now.Sub(max(s.sound.served, came)) >= soundPause && !s.hasSound(now) {
 		s.sound.rests, changed = true, true
 	}
-	if !s.videoRests && !s.frames.Begun() && !s.hasPicture() {
+	if !s.videoRests && (!s.frames.Begun() && !s.hasPicture() || s.quiesce(now)) {
 		s.videoRests, changed = true, true
 	}
 	return changed

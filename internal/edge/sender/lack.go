@@ -10,7 +10,7 @@ import (
 // LacksSome reports whether the edge has gone for d without one of the viewer's streams.
 func (tx *Sender) LacksSome(now mono.Time, d time.Duration) bool {
 	for i := range tx.streams {
-		if tx.shared.Source.Lacks(now, tx.streams[i].id, d) {
+		if s := &tx.streams[i]; !s.dropped && tx.shared.Source.Lacks(now, s.id, d) {
 			return true
 		}
 	}
@@ -21,7 +21,7 @@ func (tx *Sender) LacksSome(now mono.Time, d time.Duration) bool {
 func (tx *Sender) getsSome(now mono.Time) bool {
 	for i := range tx.streams {
 		s := &tx.streams[i]
-		if tx.shared.Source.Gets(now, s.id) && (s.sound != nil || s.served == 0 && !s.soundOnly() || now.Sub(s.served) < source.ArrivesWithin) {
+		if !s.dropped && tx.shared.Source.Gets(now, s.id) && (s.sound != nil || s.paused || s.served == 0 && !s.soundOnly() || now.Sub(s.served) < source.ArrivesWithin) {
 			return true
 		}
 	}
@@ -41,7 +41,7 @@ func (tx *Sender) LacksOneOfSeveral(now mono.Time) bool {
 // stranded reports whether all that the viewer watches may be on the other side of a cut, where only it can look.
 func (tx *Sender) stranded() bool {
 	for i := range tx.streams {
-		if !tx.shared.Source.MayBeBeyond(tx.streams[i].id) {
+		if s := &tx.streams[i]; !s.dropped && !tx.shared.Source.MayBeBeyond(s.id) {
 			return false
 		}
 	}
@@ -53,7 +53,10 @@ func (tx *Sender) stranded() bool {
 func (tx *Sender) Lags(now mono.Time, forLack bool) []time.Duration {
 	lags := make([]time.Duration, len(tx.streams))
 	for i := range tx.streams {
-		if lags[i] = -1; tx.shared.Source.Gets(now, tx.streams[i].id) {
+		if lags[i] = -1; tx.streams[i].dropped {
+			continue
+		}
+		if tx.shared.Source.Gets(now, tx.streams[i].id) {
 			lags[i] = tx.shared.Source.Lag(now, tx.streams[i].id)
 		} else if forLack && tx.shared.Source.Lacks(now, tx.streams[i].id, 0) {
 			lags[i] = 0

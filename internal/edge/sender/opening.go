@@ -53,7 +53,9 @@ func (tx *Sender) pictureLost(now mono.Time, s *stream) {
 	if s == nil {
 		return
 	}
-	tx.shard.requests.Add(1)
+	if tx.shard.requests.Add(1); s.suspended() || s.frames.Returning() { // a browser asks whenever it has had no frame for 3 s
+		return
+	}
 	jumped := s.jumped
 	if s.jumped = false; !jumped {
 		tx.notePictureLost(now, s)
@@ -107,7 +109,7 @@ func (tx *Sender) reviewStarts() bool {
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		tx.reviewStart(s)
-		tx.progress.started = tx.progress.started && s.opening.arrived
+		tx.progress.started = tx.progress.started && s.started()
 	}
 	return tx.progress.started
 }

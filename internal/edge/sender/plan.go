@@ -23,10 +23,10 @@ const (
 
 // menu is scratch space for the layers that a viewer could have.
 type menu struct {
-	layers  [signal.MaxStreams][media.MaxLayers]*cache.Track
-	rates   [signal.MaxStreams][media.MaxLayers]int
-	demands [signal.MaxStreams]bwe.Demand
-	chosen  [signal.MaxStreams]int
+	layers  [signal.MaxLines][media.MaxLayers]*cache.Track
+	rates   [signal.MaxLines][media.MaxLayers]int
+	demands [signal.MaxLines]bwe.Demand
+	chosen  [signal.MaxLines]int
 }
 
 // main returns the main picture: the first of the streams with the highest wanted layer.
@@ -81,9 +81,10 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	yields := now.Sub(tx.arrival.Since) < yieldFor && tx.shared.JoinsWait(now)
 	for i := range tx.streams {
 		s := &tx.streams[i]
+		s.quiesce(now)
 		s.frames.ReviewLadder(now)
 		layers := s.choices(m.layers[i][:0], now, lowered)
-		planned.LacksCodec = planned.LacksCodec || !s.listening && s.frames.LacksCodec()
+		planned.LacksCodec = planned.LacksCodec || !s.listening && !s.late && s.frames.LacksCodec()
 		if yields && len(layers) > 0 {
 			layers = layers[:max(cache.RankIn(layers, s.frames.Layer()), 0)+1]
 		}
@@ -95,11 +96,11 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 			demand.Rates = append(demand.Rates, layer.SteadyRate())
 		}
 		m.demands[i] = demand
-		if s.sound != nil && !s.muted && len(layers) > 0 {
+		if s.sound != nil && !s.muted && (len(layers) > 0 || s.paused && s.frames.Publication() != nil) {
 			sound += s.frames.Publication().Audio().Rate()
 		}
 	}
-	if lowered > 0 || tx.shared.behind() {
+	if lowered > 0 || tx.shared.behind() || main.suspended() {
 		tx.link.PutOffProbes(now) // an edge that is short itself has nothing to spare for padding
 	}
 	budget := tx.link.Choose(now, sound, m.demands[:len(tx.streams)], m.chosen[:len(tx.streams)])
@@ -144,38 +145,15 @@ func (tx *Sender) padding(now mono.Time) egress.Padding {
 // choices appends the running layers up to the wanted one, or else the lowest that runs.
 func (s *stream) choices(running []*cache.Track, now mono.Time, lowered int) []*cache.Track {
 	p := s.frames.Publication()
-	if p == nil || s.listening {
+	if p == nil || s.listening || s.paused {
 		return running
 	}
 	layers := s.frames.Layers()
-	current, highest := s.frames.Rank(), min(s.wanted, len(layers)-1)-lowered
+	current, highest := s.frames.Rank(), s.top(layers)-lowered
 	for rank, layer := range layers {
 		if layer.Running(now) && (len(running) == 0 || rank <= highest && (rank <= current || s.frames.CanRiseTo(now, layer))) {
 			running = append(running, layer)
 		}
 	}
 	return running
-}
-
-// Choose takes a viewer's new wishes, unless it has made a later choice. It reports whether its layers should be planned at once.
-// Someone is waiting for the result, so that plan asks for keyframes as soon as they are of use.
-func (tx *Sender) Choose(choice signal.Choice) (replan bool) {
-	if choice.Serial != 0 && choice.Serial <= tx.choice {
-		return false
-	}
-	tx.choice = max(tx.choice, choice.Serial)
-	for i := range tx.streams {
-		s := &tx.streams[i]
-		if len(choice.Layer) > 0 {
-			s.wanted = choice.Layer[i%len(choice.Layer)]
-		}
-		if len(choice.Mute) > 0 {
-			s.muted = choice.Mute[i%len(choice.Mute)]
-			s.restIfMuted()
-		}
-		if tx.shard != nil {
-			s.frames.Hurry()
-		}
-	}
-	return tx.shard != nil
 }

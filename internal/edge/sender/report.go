@@ -39,7 +39,8 @@ type reportTimes struct {
 // Report sends sender reports. They keep sound in step with the picture, and
 // tell a viewer that has had no media for a while that its edge is alive.
 func (tx *Sender) Report(now mono.Time, conn interface{ WriteRTCP(compound []byte) }) {
-	every, copies := tx.syncEvery(now), 1
+	sync := tx.syncEvery(now)
+	every, copies := sync, 1
 	// On a stream of few packets, one burst of loss is as long a silence as a dead edge's.
 	unheard := tx.link.Overdue(now) && tx.canSpare(mostCopies) && !tx.shared.behind()
 	switch quiet := now.Sub(tx.progress.sent); {
@@ -54,7 +55,7 @@ func (tx *Sender) Report(now mono.Time, conn interface{ WriteRTCP(compound []byt
 	case quiet >= heartbeatAfter:
 		every = heartbeatAfter
 	}
-	all := now.Sub(tx.reports.synced) >= tx.syncEvery(now)
+	all := now.Sub(tx.reports.synced) >= sync
 	if !all && now.Sub(tx.reports.last) < every || !tx.worthStaying(now) {
 		return
 	}
@@ -68,6 +69,7 @@ func (tx *Sender) Report(now mono.Time, conn interface{ WriteRTCP(compound []byt
 	// Each report has a compound of its own, since GStreamer reads only the first in each.
 	write := func(track *egress.DownTrack, cname string, timestamp uint32) {
 		tx.shard.reports = track.AppendReport(tx.shard.reports[:0], clock, timestamp, cname)
+		tx.putNews(now, track, tx.shard.reports)
 		conn.WriteRTCP(tx.shard.reports)
 	}
 	for range copies - 1 {
@@ -89,9 +91,9 @@ func (tx *Sender) Report(now mono.Time, conn interface{ WriteRTCP(compound []byt
 // syncEvery returns the time between reports on all the viewer's tracks.
 func (tx *Sender) syncEvery(now mono.Time) time.Duration {
 	if tx.acks.Regular() && now.Sub(tx.arrival.At) > inSyncAfter {
-		return reportInSync
+		return tx.newsEvery(now, reportInSync)
 	}
-	return reportEvery
+	return tx.newsEvery(now, reportEvery)
 }
 
 // worthStaying reports whether the viewer should hear that its edge is alive. One that has yet to get a

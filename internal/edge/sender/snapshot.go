@@ -1,7 +1,10 @@
 package sender
 
 import (
+	"slices"
+
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/media/repair"
@@ -28,13 +31,14 @@ const (
 
 // Snapshot returns where the media stands. Streams that began by checkedAt are known to have reached the viewer.
 func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.State {
-	state := backup.State{Numbered: tx.account.Numbered(), Capacity: tx.link.Capacity(), Choice: tx.choice}
+	state := backup.State{Numbered: tx.account.Numbered(), Capacity: tx.link.Capacity(), Choice: tx.choice, KeepsLines: tx.news.wanted}
 	if !limits.Blind {
 		state.Unmeasured = tx.link.Unmeasured(mono.Now())
 	}
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers(), Carried: max(s.rank, 0) + 1, VideoRests: s.videoRests, VideoJumps: s.videoJumps}
+		stream.Height, stream.Paused, stream.Dropped = s.height, s.paused, s.dropped
 		if limits.Blind {
 			stream.Carried = s.carried
 		}
@@ -56,7 +60,12 @@ func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.S
 		if cut == MissedCut && s.served != 0 { // skips would add up on a line that carries nothing
 			stream.Video.Next += missedSkip
 		}
-		state.Streams = append(state.Streams, stream)
+		if s.late {
+			stream.Name = s.id.Stream
+			state.Late, state.Added = append(state.Late, stream), append(state.Added, stream.Name)
+		} else {
+			state.Streams = append(state.Streams, stream)
+		}
 	}
 	return state
 }
@@ -70,7 +79,13 @@ func (tx *Sender) Restore(m backup.Migration) {
 	}
 	tx.playout.Inherit()
 	tx.askForDelay(tx.playout.Delay())
-	for i, was := range m.Streams {
+	if !m.KeepsLines { // an edge that has forgotten the late lines may have had it, and their SSRCs must never be used again
+		tx.lines.offer, tx.news.wanted = nil, false
+	}
+	for _, was := range m.Late {
+		tx.addLateLine(signal.Subscription{Stream: was.Name})
+	}
+	for i, was := range slices.Concat(m.Streams, m.Late) {
 		stream := &tx.streams[i]
 		stream.wanted, stream.muted, stream.jumped = was.Layer, was.Muted, !m.HandedOver
 		stream.inherited = cache.Recent{Timestamps: was.Timestamps, Earlier: was.Earlier}
@@ -78,6 +93,8 @@ func (tx *Sender) Restore(m backup.Migration) {
 		decoder := stream.frames.Decoder()
 		stream.frames = cache.MigratedCursor(m.StoppedAt, &tx.shared.Source.Store, stream.id, was.Place, m.HandedOver)
 		stream.frames.SetDecoder(decoder)
+		stream.height = was.Height
+		stream.suspend(was.Paused, was.Dropped)
 		stream.videoRests, stream.videoJumps = was.VideoRests, jumpsAfter(m, was.VideoRests, was.VideoJumps)
 		stream.video.Continue(was.Video, trackJump(m, was.VideoRests))
 		if stream.sound != nil {

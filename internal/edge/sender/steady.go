@@ -34,8 +34,8 @@ func (tx *Sender) Steady(now mono.Time, conn *transport.Conn) bool {
 }
 
 func (s *stream) steady(now mono.Time) bool {
-	return s.opening.done && s.video.Idle() && len(s.asked)+len(s.protection.copies) == 0 &&
-		s.frames.OnTarget() && s.frames.Waited(now) < steadyWithin
+	return s.video.Idle() && len(s.asked)+len(s.protection.copies) == 0 &&
+		(s.suspended() || s.opening.done && s.frames.OnTarget() && s.frames.Waited(now) < steadyWithin)
 }
 
 // SendSteady is SendMedia for a steady viewer.

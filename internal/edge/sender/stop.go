@@ -38,13 +38,22 @@ func (tx *Sender) StopAtKeyframe(overlaps bool) (hasAudio bool) {
 	return hasAudio
 }
 
+// stopLateLines ends the pictures of lines that have been added since then. The next session brings those.
+func (tx *Sender) stopLateLines() {
+	for i := range tx.streams {
+		if s := &tx.streams[i]; s.late && !s.frames.Begun() {
+			s.frames.HandOver()
+		}
+	}
+}
+
 // Stopped reports whether all the pictures have ended since then, and whether one has that was playing.
 func (tx *Sender) Stopped() (all, some bool) {
 	all = true
 	for i := range tx.streams {
 		if s := &tx.streams[i]; !s.frames.Done() || !s.video.Idle() {
 			all = false
-		} else if s.served != 0 {
+		} else if s.served != 0 && !s.suspended() {
 			some = true
 		}
 	}
@@ -71,7 +80,7 @@ func (tx *Sender) SentFrameAt(now mono.Time) bool {
 // SendsVideo reports whether any flows.
 func (tx *Sender) SendsVideo(now mono.Time) bool {
 	for i := range tx.streams {
-		if s := &tx.streams[i]; s.served != 0 && now.Sub(s.served) < picturePause {
+		if s := &tx.streams[i]; s.served != 0 && now.Sub(s.served) < picturePause && !s.suspended() {
 			return true
 		}
 	}
@@ -101,7 +110,7 @@ func (tx *Sender) AwaitsAudio(now mono.Time) bool {
 // MustStartOver reports whether the session cannot overlap the viewer's last one. Its end tells the client to stop that and ask again.
 func (tx *Sender) MustStartOver() bool {
 	for i := 0; !tx.progress.started && i < len(tx.streams); i++ {
-		if s := &tx.streams[i]; !s.listening && s.frames.Unordered() {
+		if s := &tx.streams[i]; !s.listening && !s.paused && s.frames.Unordered() {
 			return true
 		}
 	}

@@ -14,6 +14,7 @@ import (
 type stream struct {
 	id          media.StreamID
 	wanted      int           // the highest layer
+	height      int           // as in signal.Subscription
 	rank        int           // of the layer being sent, as counted in the statistics; -1 if none
 	place       uint8         // in the statistics: 1 on the best layer, 2 on the next, or 0 for none
 	served      mono.Time     // when a frame last left whole; zero until the first has
@@ -36,6 +37,9 @@ type stream struct {
 	sound       *sound         // nil if the offer has no audio line for it
 	listening   bool           // the offer has no video line for it
 	muted       bool           // the viewer has asked not to be sent its audio for now
+	paused      bool           // or its video
+	dropped     bool           // or anything of it
+	late        bool           // the offer did not name it
 	videoJumps  uint8          // as backup.Stream has them
 	videoRests  bool           // see jumps.go
 
@@ -52,7 +56,7 @@ type stream struct {
 // soundOnly reports whether the viewer has no picture of the stream to wait for.
 func (s *stream) soundOnly() bool {
 	p := s.frames.Publication()
-	return s.listening || p != nil && p.SoundOnly()
+	return s.listening || s.suspended() || p != nil && p.SoundOnly()
 }
 
 // leading returns the track that stands for the stream in heartbeats, and its timestamp at a position.

@@ -14,6 +14,7 @@ import (
 type outline struct {
 	slots   []slot
 	bundled bool
+	lines   string // the answer's attribute sdp.Lines, if it has one
 }
 
 // slot is one m= line of the answer.
@@ -34,7 +35,7 @@ func (d *description) outline(slots []slot) (outline, transport.Remote, error) {
 		}
 	}
 	remote, err := d.remote(accepted)
-	return outline{slots, slices.Contains(d.bundle, accepted[0].mid)}, remote, err
+	return outline{slots: slots, bundled: slices.Contains(d.bundle, accepted[0].mid)}, remote, err
 }
 
 // writer builds SDP text.
@@ -78,6 +79,9 @@ func (o *outline) answer(local transport.Local, describe func(*writer, slot)) st
 		w.line("")
 	}
 	w.line("a=msid-semantic: WMS *")
+	if o.lines != "" {
+		w.line("a=%s", o.lines)
+	}
 	var previous []Format
 	var security, formats string // as written last: most sections repeat them
 	for _, s := range o.slots {

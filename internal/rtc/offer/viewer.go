@@ -3,6 +3,7 @@ package offer
 import (
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"spillway.example/spillway/internal/control/signal"
@@ -117,6 +118,13 @@ func playable(carried []offered) []Format {
 		}
 	}
 	return formats
+}
+
+// GrantLines has the answer say that the viewer will be told which streams are live. Unless the base is zero, it may also add lines.
+func (v *Viewer) GrantLines(base uint32) {
+	if v.outline.lines = sdp.Lines; base != 0 {
+		v.outline.lines += ":" + strconv.FormatUint(uint64(base), 10)
+	}
 }
 
 // Answer returns the answer that sends the given sources on v.Video and v.Audio,

@@ -34,6 +34,21 @@ const Names = "spillway-names"
 // Smooth is the attribute by which it says up to what size it decodes a codec smoothly, as in "AV1 921600" for so many pixels.
 const Smooth = "spillway-smooth"
 
+// Lines is the flag by which it asks to be told which streams are live, and to add lines later. An answer that has the attribute
+// does the former. If it allows the latter too, its value is the base for LateSSRCs.
+const Lines = "spillway-lines"
+
+// SSRCs are those of one stream's lines.
+type SSRCs struct{ Video, RTX, Audio uint32 }
+
+// LateSSRCs returns those of a stream that is added to a session, by its place among the session's streams.
+// The SSRCs of the offer's streams all lie much closer to the base.
+func LateSSRCs(base uint32, place int) SSRCs {
+	const step = 1 << 24
+	video := base + 3*step*uint32(place)
+	return SSRCs{video, video + step, video + 2*step}
+}
+
 // Attribute is an a= line. A flag has no value.
 type Attribute struct{ Key, Value string }
 

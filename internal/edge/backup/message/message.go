@@ -128,6 +128,7 @@ type Lease struct {
 	Path    udp.Ends           // from the owner to the viewer; zero if the owner has never served the session
 	Secrets *transport.Secrets `codec:",omitempty"` // nil once the backup has them
 	State   Packed[State]
+	Added   []string `codec:",omitempty"` // the streams beyond the Description's, to which the backup subscribes too
 
 	Number    uint64 // orders one owner's leases, since those that follow no packet have the same limit
 	Withdrawn bool   `codec:",omitempty"` // the backup must not take the session over if the owner fails
@@ -211,6 +212,11 @@ type State struct {
 	Unmeasured float64 // as bwe.Link.Unmeasured
 	Overlap    Overlap
 	Changes    signal.ChangeAges `codec:",omitempty"`
+
+	// Late are the streams that the viewer has added since its offer. Release 0.7.1 skips them, and leaves KeepsLines false.
+	Late       []Stream `codec:",omitempty"`
+	KeepsLines bool     `codec:",omitempty"`
+	Added      []string `codec:"-"` // their names, which travel in the Lease
 }
 
 // Overlap ties together two sessions of which one replaces the other.
@@ -235,4 +241,9 @@ type Stream struct {
 	Earlier []cache.SentFrame `codec:",omitempty"`
 	// VideoJumps and AudioJumps count the takeovers since the viewer is known to have had a packet on each of the track's SSRCs. Release 0.7.1 leaves them zero.
 	VideoJumps, AudioJumps uint8 `codec:",omitempty"`
+
+	// These are as in signal.Choice. Only a late stream has its Name here.
+	Name            string `codec:",omitempty"`
+	Height          int    `codec:",omitempty"`
+	Paused, Dropped bool   `codec:",omitempty"`
 }

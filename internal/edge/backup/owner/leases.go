@@ -207,7 +207,7 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 			continue
 		}
 		b := l.bonds[r]
-		next := &message.Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Path: conn.Path(), State: message.PackLater(&state)}
+		next := &message.Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Path: conn.Path(), State: message.PackLater(&state), Added: state.Added}
 		if needsSecrets[r] {
 			next.Secrets = state.Secrets
 		}

@@ -25,6 +25,8 @@ type Edge interface {
 type Standby interface {
 	// ExpectCheck says that the viewer has connected to its owner.
 	ExpectCheck()
+	// Add says that the viewer has added streams since its offer. It names all of those each time.
+	Add(broadcast string, streams []string)
 	// These five are as in transport.Session.
 	Restarted(local, peer transport.Credentials)
 	Recall(paths []udp.Ends, selected bool)

@@ -1,0 +1,85 @@
+package frontdoor
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/rtc/bulletin"
+)
+
+var errBadChoice = signal.Refuse(signal.BadRequest, `the body must be {"renew":true}, or like {"layer":[2,0]}: lists with one item for each stream, of which layer and height take numbers from 0 up, mute, pause and drop take true or false, and streams takes names`)
+
+type layersRequest struct {
+	Session string
+	Choice  signal.Choice
+	// Whole is set by every door but one of release 0.7.1, which passes on only the layers and the muting.
+	Whole bool `codec:",omitempty"`
+}
+
+type layersReply struct {
+	Lines int `codec:",omitempty"` // that the session has; zero from an edge of release 0.7.1, which reads only the layers and the muting
+}
+
+// choose passes a viewer's choice to its edge.
+func (d *Door) choose(w http.ResponseWriter, r *http.Request, request layersRequest) error {
+	c := &request.Choice
+	if slices.ContainsFunc(slices.Concat(c.Layer, c.Height), func(number int) bool { return number < 0 }) {
+		return errBadChoice
+	}
+	if len(c.Streams) > signal.MaxLines || repeats(c.Streams) {
+		return signal.Refuse(signal.BadRequest, "streams must name no stream twice, and at most %d", signal.MaxLines)
+	}
+	for _, stream := range c.Streams {
+		if err := signal.CheckName("stream", stream); err != nil {
+			return err
+		}
+	}
+	for i, layer := range c.Layer {
+		c.Layer[i] = min(layer, topLayer)
+	}
+	reply, err := callToChange(d, r, layersCall, request)
+	if err != nil {
+		return err
+	}
+	if reply.Lines > 0 {
+		w.Header().Set("Spillway-Lines", strconv.Itoa(reply.Lines))
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func repeats(streams []string) bool {
+	return len(slices.Compact(slices.Sorted(slices.Values(streams)))) < len(streams)
+}
+
+func (d SessionService) setLayers(ctx context.Context, request layersRequest) (reply layersReply, err error) {
+	choice := request.Choice
+	switch {
+	case d.Edge == nil:
+		return reply, signal.Refuse(signal.BadRequest, "only a viewer's session has layers to choose")
+	case !request.Whole: // the viewer may have asked for its video back
+		choice.Pause, choice.Height = []bool{false}, []int{0}
+	case len(choice.Streams)+len(choice.Drop) > 0 && d.Holders.of(request.Session).narrowed():
+		return reply, signal.Refuse(signal.Forbidden, "the session's new token is not for the whole broadcast")
+	}
+	reply.Lines, err = d.Edge.Choose(ctx, request.Session, choice)
+	return reply, err
+}
+
+// Bulletin returns what an edge tells its viewers of a listing: what GET /streams would show to a token for one stream, or for the broadcast if the scope names none.
+func (l Listing) Bulletin(scope media.StreamID) bulletin.List {
+	list, names := bulletin.List{Partial: l.Partial}, []string(nil)
+	for _, id := range l.Streams {
+		if id == scope || scope == (media.StreamID{Broadcast: id.Broadcast}) {
+			names, list.Streams = append(names, id.Stream), append(list.Streams, bulletin.Stream{Name: id.Stream})
+		}
+	}
+	for _, c := range Commentaries(scope.Broadcast, names, l.AudioOnly) {
+		list.Streams[slices.Index(names, c.Stream)] = bulletin.Stream{Name: c.Stream, Language: c.Language, Of: c.Of}
+	}
+	return list
+}
