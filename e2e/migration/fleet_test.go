@@ -114,8 +114,12 @@ func (f *fleet) replace(t *testing.T, edge int) {
 	if _ = old.Wait(); !overdue.Stop() {
 		t.Fatal("the edge did not stop")
 	}
-	f.edges[edge] = start(t, exec.Command(old.Path, old.Args[1:]...))
+	f.edges[edge] = restart(t, old)
 	f.awaitReady(t)
+}
+
+func restart(t *testing.T, old *exec.Cmd) *exec.Cmd {
+	return start(t, exec.Command(old.Path, old.Args[1:]...))
 }
 
 func (f *fleet) awaitReady(t *testing.T) {

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"errors"
+	"net/netip"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -172,7 +173,10 @@ func (s standby) resume(m backup.Migration, handler transport.Handler) error {
 	if m.Secrets == nil {
 		return errors.New("the session's keys did not come")
 	}
-	s.Renominate(m.Renomination)
+	if s.Renominate(m.Renomination); m.OnProbation {
+		s.NominateUntil(m.NominationsEnd(mono.Now()))
+		m.Viewer = netip.AddrPort{} // so that nothing is sent before it has answered
+	}
 	return s.Session.TakeOver(*m.Secrets, transport.Counts{Packets: m.Sealed, Reports: m.Reports + uint32(m.Jump())}, m.Viewer, handler)
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"spillway.example/spillway/internal/edge/backup/budget"
 	"spillway.example/spillway/internal/node"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/sim/simnet"
@@ -16,8 +17,10 @@ import (
 func init() {
 	schedules["zone-is-lost"] = schedule{zoneIsLostWithItsSessions, 20}
 	schedules["zone-is-lost-beside-narrow-links"] = schedule{zoneIsLostBesideNarrowLinks, 0}
+	schedules["zone-is-lost-under-a-thick-stream"] = schedule{zoneIsLostUnderAThickStream, 2}
 	schedules["zone-keeps-a-dead-edges-viewers"] = schedule{edgeDiesInAZone, 12}
 	schedules["zone-is-cut-off"] = schedule{zoneIsCutOff, 8}
+	schedules["zone-is-cut-off-with-its-viewers"] = schedule{zoneIsCutOffWithItsViewers, 12}
 	schedules["zone-is-cut-from-one"] = schedule{zoneIsCutFromOneOther, 6}
 	schedules["zone-only-is-cut-off"] = schedule{confinedZoneIsCutOff, 3}
 	schedules["outlive-zones"] = schedule{outliveZones, 12}
@@ -106,6 +109,19 @@ func zoneIsLostWithItsSessions(w *world) {
 	w.expect(others, 0, "moved although its zone was well", func(v *watcher) bool { return hasMigrated(v) || v.movedIn(since(began)) })
 }
 
+// zoneIsLostUnderAThickStream has the backups send many more packets than their probation allows.
+func zoneIsLostUnderAThickStream(w *world) {
+	w.startZones(func(l *layout) {
+		l.stream, l.feedback, l.viewerPath.Bitrate = stream{frameRate: 30, bitrates: [...]int{6e6, 7e6, 8e6}}, 60*time.Millisecond, 0
+	})
+	crowd := w.seatIn(1, 3)
+	time.Sleep(3 * time.Second)
+	began := now()
+	w.loseZone(1)
+	time.Sleep(18 * time.Second)
+	w.expectGaps(crowd, began, zoneLossGap, zoneLossGap)
+}
+
 // zoneIsLostBesideNarrowLinks leaves two edges whose links carry all viewers only on lower layers.
 func zoneIsLostBesideNarrowLinks(w *world) {
 	w.startZones(func(l *layout) {
@@ -152,6 +168,24 @@ func zoneIsCutOff(w *world) {
 	time.Sleep(8 * time.Second)
 	crowd = append(crowd, w.seatIn(1, 3)...)
 	w.expectGaps(crowd[:12], began, zoneLossGap, zoneLossGap)
+}
+
+// zoneIsCutOffWithItsViewers parts the first zone, its sender and its viewers from all else, for any time. Stock clients go on by an appeal,
+// or at their backups if the cut heals first. They are then as well covered as before.
+func zoneIsCutOffWithItsViewers(w *world) {
+	w.startZones()
+	crowd := w.seatIn(1, 9)
+	time.Sleep(3 * time.Second)
+	began, heal := now(), w.divide(w.inZone(w.servers(), 1))
+	for _, v := range crowd {
+		w.side[v.machine.Addr()] = 2
+	}
+	w.skipped = budget.AppealAfter + 2*time.Second // and two receiver reports
+	time.Sleep(oneOf(w, between(w, time.Second, 4*time.Second), between(w, 2*time.Second, 8*time.Second), between(w, 8*time.Second, 35*time.Second)))
+	heal()
+	time.Sleep(8 * time.Second)
+	w.expectGaps(crowd.where(isStock), began, resumeWithin+w.skipped, resumeWithin+time.Second) // the heal changes the sender
+	w.expectLiveness(crowd)
 }
 
 // zoneIsCutFromOneOther cuts the first zone from the second, and not from the third. Nobody moves.

@@ -76,6 +76,9 @@ func (w *world) tapNonces() {
 		if from.Port() == mediaPort && w.watching[to.Addr()] && w.nonces.reused(from.Addr(), to, datagram) {
 			w.failf("P1: %v used a key and index for a second packet to %v, at %v", from, to, now())
 		}
+		if a, b := w.side[from.Addr()], w.side[to.Addr()]; a != 0 && b != 0 && a != b && w.watching[to.Addr()] && transport.Classify(datagram) == transport.KindRTP {
+			w.mediaCutAt[to.Addr()] = now()
+		}
 		for machine, lost := range w.cutOff {
 			if machine.Addr() == from.Addr() && lost&toViewers != 0 && transport.Classify(datagram) == transport.KindRTP {
 				w.mediaCutAt[to.Addr()] = now()

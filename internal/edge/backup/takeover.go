@@ -6,13 +6,33 @@ import (
 	"slices"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/backup/message"
 	"spillway.example/spillway/internal/edge/backup/standby"
 )
 
 // Each takeover exchanges about six packets that no pacer holds back. So each shard takes takeoverBurst of them at most
 // between two pauses, which still gets through its share of a dead edge's sessions before their lease has run out.
 const takeoverBurst = 8
+
+// reclaim is owner.Config.Reclaim.
+func (s *Service) reclaim(d *Description, last message.Lease) {
+	c := &standby.Reclaim{Description: d, Last: last, StoppedAt: mono.Now()}
+	go func() {
+		for mono.Now().Sub(c.StoppedAt) < budget.TransferLimit {
+			time.Sleep(budget.RoomRetry)
+			s.loop.Lock()
+			s.loop.RunTasks()
+			t := s.backup.Reclaim(c)
+			s.loop.Unlock()
+			if t != nil {
+				s.takeOver([]*standby.Takeover{t})
+				return
+			}
+		}
+	}()
+}
 
 // takeOver runs outside the lock, so that a thousand migrations hold up no renewal.
 func (s *Service) takeOver(takeovers []*standby.Takeover) {

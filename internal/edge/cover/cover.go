@@ -85,14 +85,16 @@ type Cover struct {
 	conn    *transport.Conn // nil until connected
 	backups backup.Cover
 
-	state      state
-	overlaps   bool  // its client can open its next session before this one ends
-	hasToken   bool  // it was not admitted by a public door
-	inherited  bool  // it has come from another edge
-	continuing bool  // it was handed to this edge, and some stream has yet to find its last frame
-	awaitsKeys bool  // it has come from another edge, and some stream has yet to begin
-	lacking    bool  // the edge lacks one of its several streams
-	exercises  uint8 // how often every SSRC has been given a packet by relieveSSRCs
+	state                   state
+	overlaps                bool // its client can open its next session before this one ends
+	hasToken                bool // it was not admitted by a public door
+	inherited               bool // it has come from another edge
+	continuing              bool // it was handed to this edge, and some stream has yet to find its last frame
+	awaitsKeys              bool // it has come from another edge, and some stream has yet to begin
+	lacking                 bool // the edge lacks one of its several streams
+	stage                   appealStage
+	hasWitness, onProbation bool  // see appeal.go
+	exercises               uint8 // how often every SSRC has been given a packet by relieveSSRCs
 
 	connectedAt mono.Time // its first tick
 	ownedAt     mono.Time // when the edge last had the right to send, or else its first tick
@@ -110,6 +112,7 @@ type Cover struct {
 	follows    bool            // see FollowPartner
 	drainedAt  mono.Time       // when a drain first found no backup for it
 	startCheck startCheck
+	appeal     appeal
 }
 
 // Init ties a Cover to its session. Admit or Inherit follows.
@@ -133,6 +136,9 @@ func (c *Cover) Admit(request signal.WatchRequest, offered *offer.Viewer) {
 func (c *Cover) Inherit(m backup.Migration) {
 	c.backups.Inherit(m.Arrival)
 	c.inherited, c.continuing, c.awaitsKeys = true, m.HandedOver, true
+	if c.onProbation = m.OnProbation; m.OnProbation {
+		c.backups.BeginProbation(m.Sealed)
+	}
 	c.renewed, c.renewal = m.Renewed, m.Renewal
 	c.changes.Store(m.Changes.Dates(m.StatedAt))
 }
@@ -172,9 +178,14 @@ func (c *Cover) Tick(now mono.Time) bool {
 	if c.inherited {
 		c.wakeTracks(now)
 	}
+	if c.onProbation {
+		c.followWitness()
+	}
 	c.Note(c.sender.PublicationsChanged())
 	switch right := c.backups.Step(now, c.conn, c); {
 	case c.state == keying && !c.finishHandshake(now, right):
+		return false
+	case c.appeals(now, right):
 		return false
 	case right == backup.Wait:
 		if c.waitsInVain(now) {
@@ -210,6 +221,7 @@ func (c *Cover) review(now mono.Time) {
 		c.conn.Check()
 	}
 	c.serveInterim(now)
+	c.followWitness()
 	c.backups.NoteSeated(c.session.Seated())
 	c.backups.NotePath(c.conn.Path())
 	c.Note(c.sender.GuardKeyframes(c.backups.Near))
@@ -236,6 +248,9 @@ func (c *Cover) Dismiss() { c.backups.Dismiss() }
 // with whether one does. If the session has been revoked or abandoned, its end is known already.
 func (c *Cover) Close(endKnown bool, settle func(migrated bool)) {
 	switch {
+	case c.conn == nil && c.onProbation: // its viewer has not answered, and may be with the last owner
+		c.state = passedOn
+		settle(true)
 	case c.conn == nil || c.conn.Owned():
 		c.state = ended
 		c.backups.Dismiss()
@@ -247,7 +262,9 @@ func (c *Cover) Close(endKnown bool, settle func(migrated bool)) {
 		c.state = passedOn
 		c.backups.DismissInDoubt(settle)
 	}
-	c.backups.Close()
+	if c.backups.Close(); c.appeal.takeOver != nil {
+		c.appeal.takeOver()
+	}
 }
 
 // PassedOn reports whether the session has ended at this edge, and a backup may have it.

@@ -110,8 +110,13 @@ func (tx *Sender) stream(b []byte) *stream {
 func (tx *Sender) receiverReport(now mono.Time, blocks []byte) {
 	for main := tx.main(); len(blocks) >= reportBlockSize; blocks = blocks[reportBlockSize:] {
 		var block rtcp.ReceptionReport
+		if block.Unmarshal(blocks) != nil {
+			continue
+		}
+		if block.SSRC == main.video.SSRC {
+			tx.noteTestimony(now, &block)
+		}
 		switch {
-		case block.Unmarshal(blocks) != nil:
 		case main.soundOnly() && tx.sound(blocks) != nil:
 			tx.link.ReportedLoss(now, block.FractionLost)
 		case block.SSRC == main.video.SSRC && main.jumpUnreported: // the first report on this edge's packets counts the jump as loss

@@ -19,10 +19,7 @@ func jumpsAfter(m backup.Migration, rests bool, jumps uint8) uint8 {
 	if rests {
 		return cmp.Or(jumps, lease.MaxJumps-1)
 	}
-	if !m.HandedOver {
-		jumps++
-	}
-	return max(jumps, uint8(m.Failures))
+	return max(jumps+m.Jumps(), uint8(m.Failures))
 }
 
 // Jumps returns the highest count of the tracks that do not rest.

@@ -56,13 +56,13 @@ func (tx *Sender) Report(now mono.Time, conn interface{ WriteRTCP(compound []byt
 		every = heartbeatAfter
 	}
 	all := now.Sub(tx.reports.synced) >= sync
-	if !all && now.Sub(tx.reports.last) < every || !tx.worthStaying(now) {
+	if !all && now.Sub(tx.reports.last) < every || !tx.worthStaying(now) || tx.witness.probation {
 		return
 	}
 	if unheard {
 		tx.spend(copies)
 	}
-	clock, streams := ntp.At(now), tx.streams[:1]
+	clock, streams := tx.witness.epoch.Mark(ntp.At(now)), tx.streams[:1]
 	if all {
 		tx.reports.synced, streams = now, tx.streams
 	}

@@ -31,23 +31,24 @@ type RepeatHandler interface {
 
 // Session is a peer as the rest of the node sees it. Its methods may be called from any goroutine.
 type Session struct {
-	id            string
-	endpoint      *Endpoint
-	remote        Remote
-	peerLeft      atomic.Bool
-	local         atomic.Pointer[Credentials]
-	peer          atomic.Pointer[Credentials] // remote's, until ICE is restarted
-	restartedFrom atomic.Value                // a string
-	owner         atomic.Pointer[shard]
-	unconnected   *time.Timer   // closes it at the connectLimit
-	refusing      atomic.Bool   // it is an idle standby
-	holding       atomic.Bool   // see HoldHandshake
-	checked       atomic.Bool   // see Checked
-	shaking       atomic.Bool   // see Shaking
-	renomination  atomic.Uint32 // see Renominate
-	answeredAt    atomic.Int64  // see AnsweredAt
-	delay         atomic.Pointer[answerDelay]
-	conn          Conn // belongs to the owner
+	id             string
+	endpoint       *Endpoint
+	remote         Remote
+	peerLeft       atomic.Bool
+	local          atomic.Pointer[Credentials]
+	peer           atomic.Pointer[Credentials] // remote's, until ICE is restarted
+	restartedFrom  atomic.Value                // a string
+	owner          atomic.Pointer[shard]
+	unconnected    *time.Timer   // closes it at the connectLimit
+	refusing       atomic.Bool   // it is an idle standby
+	holding        atomic.Bool   // see HoldHandshake
+	checked        atomic.Bool   // see Checked
+	shaking        atomic.Bool   // see Shaking
+	renomination   atomic.Uint32 // see Renominate
+	nominatesUntil atomic.Int64  // a mono.Time; see NominateUntil
+	answeredAt     atomic.Int64  // see AnsweredAt
+	delay          atomic.Pointer[answerDelay]
+	conn           Conn // belongs to the owner
 }
 
 // ID returns the session's unguessable name.

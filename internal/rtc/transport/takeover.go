@@ -32,6 +32,9 @@ const (
 // Renominate has the session's takeover number its nominations, above those of any takeover with a lower round. Round zero numbers none.
 func (s *Session) Renominate(round uint32) { s.renomination.Store(round) }
 
+// NominateUntil has the session's takeover send no nomination after a time, unless the viewer has answered one.
+func (s *Session) NominateUntil(until mono.Time) { s.nominatesUntil.Store(int64(until)) }
+
 // Secrets let another edge go on with a session. They must travel only on encrypted links.
 type Secrets struct {
 	DTLS    []byte // the finished handshake, from which the SRTP keys are derived
@@ -130,7 +133,9 @@ func (c *Conn) nominate(now mono.Time) {
 		c.Abandon()
 		return
 	case c.standby != nil:
-		c.checkEveryRoute(t.id)
+		if until := mono.Time(c.session.nominatesUntil.Load()); until == 0 || now < until {
+			c.checkEveryRoute(t.id)
+		}
 	case !t.controlling:
 		wait = yieldGap
 		fallthrough

@@ -56,6 +56,21 @@ const (
 	AbandonAfter = 30 * time.Second
 )
 
+// Appeals to the viewer, by an owner whose zone is cut off.
+const (
+	// AppealAfter is how long after its term an owner leaves a session to a backup in another zone, unless the arbiters are far.
+	// A backup that reaches the viewer only after the appeal has begun leaves the session to neither.
+	AppealAfter = 2 * time.Second
+	// NominationTime is how long a nomination may take to move the viewer's feedback.
+	NominationTime = 500 * time.Millisecond
+	// ReportGap is the longest between a browser's receiver reports.
+	ReportGap = 1500 * time.Millisecond
+	// AppealGap is the time between the owner's sender reports.
+	AppealGap = lease.RenewInterval
+	// TestimonyWithin is how long the viewer may take to report. GStreamer takes over 6 s.
+	TestimonyWithin = 8 * time.Second
+)
+
 // What counts as a stall.
 const (
 	// StallLimit is how late a step must come to show that the process has stood still.

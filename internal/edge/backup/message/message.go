@@ -40,7 +40,7 @@ type Reply struct {
 	Process   lease.Process
 	Condition Condition
 	Votes     []lease.Process `codec:",omitempty"` // one for each claim
-	Extends   bool            `codec:",omitempty"` // it heeds a renewal's Extension, which release 0.7.1 does not
+	Extends   bool            `codec:",omitempty"` // it heeds a renewal's Extension and a Witnessed lease, which release 0.7.1 does not
 
 	Holds      []uint64              `codec:",omitempty"` // one number for each begun session; zero if it does not stand by
 	Candidates []transport.Candidate `codec:",omitempty"` // where it stands by; also in the reply to a first call
@@ -133,6 +133,9 @@ type Lease struct {
 	Number    uint64 // orders one owner's leases, since those that follow no packet have the same limit
 	Withdrawn bool   `codec:",omitempty"` // the backup must not take the session over if the owner fails
 
+	// Witnessed lets the owner appeal to the viewer, so a backup that takes over is on probation. It goes only to one that Extends.
+	Witnessed bool `codec:",omitempty"`
+
 	// While the session is in a pact with its other backup too, this one must also win the Succession.
 	Succession Packed[Succession]
 	Rank       lease.Rank `codec:",omitempty"`
@@ -217,6 +220,9 @@ type State struct {
 	Late       []Stream `codec:",omitempty"`
 	KeepsLines bool     `codec:",omitempty"`
 	Added      []string `codec:"-"` // their names, which travel in the Lease
+
+	Epoch     lease.Epoch `codec:",omitempty"` // of its sender reports
+	Witnessed bool        `codec:"-"`          // its viewer could hear an appeal. That travels in the Lease
 }
 
 // Overlap ties together two sessions of which one replaces the other.

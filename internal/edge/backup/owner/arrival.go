@@ -52,6 +52,9 @@ func (a *Arrival) Taker() (t Taker, ok bool) {
 // Later reports whether the backup is above this edge in ICE priority.
 func (t Taker) Later() bool { return t.place > t.lineup.Owner }
 
+// HeedsProbation reports whether the backup would keep to that of a witnessed lease.
+func (t Taker) HeedsProbation() bool { return t.lineup.peers[t.place].view.Load().extends }
+
 // Promises asks the backup for a seat, and reports whether it has promised one.
 func (t Taker) Promises(now mono.Time) bool {
 	return t.arrival.proposals.ask(now, t.lineup, t.rank, t.place, message.Proposal{Hold: t.hold(), SeatOnly: true}) == message.Ready

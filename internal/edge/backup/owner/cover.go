@@ -2,6 +2,7 @@ package owner
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -107,6 +108,9 @@ func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 		if c.pacts[r] = nil; b != nil {
 			c.pacts[r], bounds.Until[r] = b.pact, &b.pact.until
 		}
+	}
+	if l.probation != 0 {
+		c.limit, bounds = l.probation, transport.Lease{Packets: l.probation, Until: [...]*atomic.Int64{&notOwned, nil}}
 	}
 	conn.SetLease(bounds)
 	if !l.packets.Replaced(l.awaited) {

@@ -25,7 +25,7 @@ const (
 // Outlook returns the session's.
 func (c *Cover) Outlook() Outlook {
 	owned := c.owned()
-	if owned == nil || c.leases.withheld {
+	if owned == nil || c.leases.held() {
 		return NoTaker
 	}
 	l := owned.lineup.Load()
@@ -43,7 +43,7 @@ func (c *Cover) Outlook() Outlook {
 
 // ExpectsBackup reports whether an edge could yet stand by for the session, once it has restarted or the viewer has connected.
 func (c *Cover) ExpectsBackup() bool {
-	if owned := c.owned(); owned != nil && !c.leases.withheld {
+	if owned := c.owned(); owned != nil && !c.leases.held() {
 		l := owned.lineup.Load()
 		for _, i := range l.others() {
 			if l.mayReach(i) || l.awaitsRecall(i) {
@@ -134,7 +134,7 @@ func (l *leases) findHeir(now mono.Time, owned *session, lineup *lineup, motive 
 // serving it, and calls again. The lags are as in a Proposal.
 func (c *Cover) HandOver(now mono.Time, conn Conn, session Session, motive Motive, lags []time.Duration) bool {
 	owned := c.owned()
-	if owned == nil || c.leases.withheld {
+	if owned == nil || c.leases.held() {
 		return false
 	}
 	l := owned.lineup.Load()

@@ -25,6 +25,8 @@ type leases struct {
 	withheld   bool                               // it is to be in no pact, although its backups stand by
 	postponed  bool                               // see Cover.Postpone
 	inherited  bool                               // it has come from another edge
+	appealed   bool                               // its viewer has backed this edge, so it leaves all pacts
+	probation  uint64                             // its limit until the viewer has backed this edge, or zero. It enters no pact meanwhile
 	covered    bool                               // a backup could take over
 
 	askedAt  mono.Time
@@ -101,8 +103,11 @@ func (l *leases) follow() *session {
 	return owned
 }
 
+// held reports whether the session may go to no backup.
+func (l *leases) held() bool { return l.withheld || l.probation != 0 }
+
 func (l *leases) leaves(now mono.Time, r lease.Rank) bool {
-	return l.withheld || now < l.heirUntil && r != l.heir
+	return l.held() || l.appealed || now < l.heirUntil && r != l.heir
 }
 
 // readGrants takes what the Owner has learnt about one of the bonds.
@@ -208,6 +213,9 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 		}
 		b := l.bonds[r]
 		next := &message.Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Path: conn.Path(), State: message.PackLater(&state), Added: state.Added}
+		if next.Witnessed = state.Witnessed && b.pact.outlivesZone && b.session.lineup.Load().mayStayAt(b.place); !next.Witnessed {
+			b.unwitnessed = terms.Number
+		}
 		if needsSecrets[r] {
 			next.Secrets = state.Secrets
 		}

@@ -13,6 +13,7 @@ import (
 	"spillway.example/spillway/internal/edge/backup/budget"
 	"spillway.example/spillway/internal/edge/backup/choice"
 	"spillway.example/spillway/internal/edge/backup/loop"
+	"spillway.example/spillway/internal/edge/backup/message"
 	"spillway.example/spillway/internal/edge/backup/peer"
 	"spillway.example/spillway/internal/edge/lease"
 )
@@ -23,6 +24,8 @@ type Config struct {
 	Process lease.Process
 	Context context.Context // ends when the node stops
 	Log     *slog.Logger
+	// Reclaim has this edge take a session over from its own last lease. It must not wait.
+	Reclaim func(*message.Description, message.Lease)
 }
 
 // Owner is an edge's part as the one that serves sessions. Its methods are called under the loop's lock, unless they say otherwise.

@@ -61,6 +61,7 @@ type bond struct {
 
 	// These belong to the shard.
 	asked, read *lease.Terms // of the latest lease, and of the latest whose grant it has seen
+	unwitnessed uint64       // the number of the latest lease that allows no appeal
 	told        *lineup      // the latest that went with a lease
 }
 

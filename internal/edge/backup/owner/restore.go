@@ -21,6 +21,9 @@ type recalls struct {
 
 // restore keeps in touch with a session's other edges, and asks those that do not stand by to do so, one at a time.
 func (o *Owner) restore(now mono.Time, owned *session) {
+	if owned.onProbation.Load() {
+		return
+	}
 	l := owned.lineup.Load()
 	for _, i := range l.others() {
 		p, tries := l.peers[i], &owned.recalls[i]

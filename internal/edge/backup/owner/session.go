@@ -20,6 +20,7 @@ type session struct {
 	leased      [lease.MaxBackups]atomic.Pointer[bond] // those whose backups have the keys and a path; likewise
 	heardAt     atomic.Int64                           // when a backup was first known to have heard the viewer
 	aborted     atomic.Bool                            // its backups are to end its handshake when they are dismissed
+	onProbation atomic.Bool                            // its other edges are left alone, since the last owner may still have it
 	recalls     []recalls                              // by place
 	introducing int                                    // how many introductions are under way
 	dismissed   bool                                   // its backups are no longer needed

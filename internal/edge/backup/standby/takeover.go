@@ -31,6 +31,8 @@ type Migration struct {
 	StoppedAt    mono.Time      // from when the last owner sends nothing
 	StatedAt     mono.Time      // when the State came
 	HandedOver   bool           // the State is where the last owner stopped, and not some seconds before
+	Appealed     bool           // this edge is the last owner, and its viewer has backed it against a backup
+	OnProbation  bool           // the last owner may yet appeal to the viewer
 	Promised     bool           // this edge has promised it a seat
 	Viewer       netip.AddrPort // where the last owner reached the viewer; zero if that is not known
 	Renomination uint32         // the round for transport.Session.Renominate
@@ -42,10 +44,24 @@ type Migration struct {
 
 // Jump returns how far above the indexes in its state the session goes on. An edge that has handed it over used no higher ones.
 func (m Migration) Jump() repair.Seq {
-	if m.HandedOver {
+	return repair.Seq(m.Jumps()) * lease.Jump
+}
+
+// NominationsEnd returns when a takeover on probation stops calling a viewer who does not answer. The last owner may appeal soon afterwards,
+// and a nomination that got through as a cut heals would take the viewer's feedback from it.
+func (m Migration) NominationsEnd(now mono.Time) mono.Time {
+	return max(m.StoppedAt.Add(budget.AppealAfter-budget.NominationTime), now.Add(budget.NominationTime))
+}
+
+// Jumps returns how many times lease.Jump that is.
+func (m Migration) Jumps() uint8 {
+	switch {
+	case m.HandedOver:
 		return 0
+	case m.Appealed:
+		return lease.AppealJumps
 	}
-	return lease.Jump
+	return 1
 }
 
 // Takeover is a Migration that has yet to be seated, passed on or given up. Its methods belong to one goroutine, and need no lock.
@@ -66,7 +82,7 @@ func (b *Backup) takeover(r *replica, stoppedAt mono.Time, handedOver bool) *Tak
 	b.arriving[r.id.Session] = r
 	t := &Takeover{replica: r, migration: Migration{
 		Sealed: lease.Past(r.latest.Limit), StoppedAt: stoppedAt, StatedAt: r.notedAt, HandedOver: handedOver, Promised: b.promised(mono.Now(), r.id),
-		Viewer: r.latest.Path.Peer, Renomination: l.Renominations, Failures: l.Failures, Arrival: arrival,
+		Viewer: r.latest.Path.Peer, Renomination: l.Renominations, Failures: l.Failures, OnProbation: r.latest.Witnessed, Arrival: arrival,
 	}}
 	if r.paths == nil {
 		t.passOnUntil = mono.Now().Add(budget.PassOnWithin)
@@ -136,11 +152,11 @@ func (t *Takeover) seat() error {
 // PassOn gives a session that Try has refused for now to its next backup, once that has promised it a seat.
 func (t *Takeover) PassOn(refusal error) bool {
 	m, r := &t.migration, t.replica
-	if errors.Is(refusal, ErrNoTurnYet) && !m.HasTaker {
+	if errors.Is(refusal, ErrNoTurnYet) && !m.HasTaker || m.Appealed { // another edge would jump only once
 		return false
 	}
 	taker, ok := m.Arrival.Taker()
-	if !ok || t.passOnUntil == 0 && mono.Now().Sub(m.StoppedAt) < budget.TurnWait && r.backup.edge.Condition().Room > 0 || !taker.Promises(mono.Now()) {
+	if !ok || m.OnProbation && !taker.HeedsProbation() || t.passOnUntil == 0 && mono.Now().Sub(m.StoppedAt) < budget.TurnWait && r.backup.edge.Condition().Room > 0 || !taker.Promises(mono.Now()) {
 		return false
 	}
 	r.standby.Close()

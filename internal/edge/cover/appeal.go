@@ -1,0 +1,80 @@
+package cover
+
+import (
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/backup/budget"
+	"spillway.example/spillway/internal/edge/source"
+	"spillway.example/spillway/internal/ops/audience"
+)
+
+// An edge whose zone is cut off loses the pacts with its backups in other zones. Our own clients then ask again. For a stock client
+// that those backups do not reach, the edge appeals to the viewer, and goes on. Package lease explains why that is safe.
+
+// appealStage is how far an owner has got with that.
+type appealStage uint8
+
+const (
+	unopposed appealStage = iota
+	yielding              // its lease has ended, and the backup has its turn
+	appealing
+)
+
+// appeal is the rest of its state, which no ordinary tick touches.
+type appeal struct {
+	dueAt    mono.Time // when it may begin, or has begun
+	sentAt   mono.Time // its latest sender report
+	takeOver func()    // set once it has been won
+}
+
+// witnessed reports whether the session's next leases are to allow an appeal.
+func (c *Cover) witnessed() bool { return !c.overlaps && c.sender.HasWitness() }
+
+// followWitness ends a probation, and has the backups told when the viewer has become a witness or is no longer one.
+func (c *Cover) followWitness() {
+	if c.onProbation && c.sender.Backed() {
+		c.onProbation = false
+		c.backups.EndProbation()
+	}
+	if witnessed := c.witnessed(); witnessed != c.hasWitness {
+		if c.hasWitness = witnessed; c.backups.MayGoAbroad() {
+			c.backups.Changed()
+		}
+	}
+}
+
+// appeals takes the next step of an appeal, and reports whether the session waits for one or has ended by one.
+// A pact that is known to be lost changes nothing while the viewer still reports here, since the backup may have given it up.
+func (c *Cover) appeals(now mono.Time, right backup.Right) bool {
+	a := &c.appeal
+	if right == backup.Send || !c.witnessed() || !c.backups.MayAppeal(now) {
+		if c.stage == appealing {
+			c.backups.DropAppeal()
+		}
+		c.stage = unopposed
+		return false
+	}
+	if c.stage == unopposed {
+		c.stage, a.dueAt = yielding, now.Add(max(budget.AppealAfter, budget.StallPatience+c.backups.VerdictTime()+budget.NominationTime))
+	}
+	if c.stage == yielding {
+		// An edge whose viewer has gone to the backup would only keep that on probation. What a paused one hears on waking is old.
+		reportedAt, able := c.sender.TestifiedAt(), c.sender.FedWithin(now, source.StarvedAfter) && !c.backups.Waking(now)
+		if reportedAt < a.dueAt || !able || !c.sender.BeginAppeal() {
+			return now.Sub(a.dueAt) < budget.TestimonyWithin && (right == backup.Wait || able && now.Sub(reportedAt) < budget.ReportGap)
+		}
+		c.stage, a.dueAt = appealing, now
+	}
+	if !c.sender.Backed() {
+		if now.Sub(a.sentAt) >= budget.AppealGap {
+			a.sentAt = now
+			c.sender.Appeal(now, c.conn)
+		}
+	} else if takeOver, ok := c.backups.Reclaim(now, c.conn, c); ok {
+		a.takeOver = takeOver
+		c.session.Abandoned(audience.Migrated)
+		c.conn.Abandon()
+		return true
+	}
+	return now.Sub(a.dueAt) < budget.TestimonyWithin
+}
