@@ -16,6 +16,7 @@ import (
 // picture is a verified frame, as a viewer got it.
 type picture struct {
 	synth.Truth
+	held      synth.Held // by a decoder that has had it
 	arrived   time.Time
 	timestamp uint32
 	data      []byte // of keyframes only
@@ -93,14 +94,16 @@ func (v *screen) show(frame client.Frame) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	before := v.shown[frame.Stream]
-	v.shown[frame.Stream] = append(before, p)
 	last := lastOf(before)
+	p.held = last.held
+	p.held.Take(truth)
+	v.shown[frame.Stream] = append(before, p)
 	switch {
 	case err != nil || p.Stream != synth.TagOf(frame.Stream):
 		v.stage.Errorf("%s showed %+v: %v", frame.Stream, truth, err)
 	case p.Key && !hasSets:
 		v.stage.Errorf("keyframe %+v came without parameter sets", truth)
-	case !p.Key && (before == nil || !p.Follows(last.Truth)):
+	case !last.held.Decodes(truth):
 		v.stage.Errorf("delta %+v followed %+v", truth, last.Truth)
 	case before != nil && (p.Frame <= last.Frame || int32(p.timestamp-last.timestamp) <= 0):
 		v.stage.Errorf("frame %d, stamped %d, followed %d, stamped %d", p.Frame, p.timestamp, last.Frame, last.timestamp)

@@ -12,25 +12,21 @@ import (
 	"spillway.example/spillway/lab/synth"
 )
 
-// picture is the truth that a frame carries about itself. A delta refers to the last picture of its layer that is not disposable.
+// picture is the truth that a frame carries about itself.
 type picture struct {
-	number          uint32 // it was taken so many frame intervals after the world began
-	layer           uint8
-	key             bool
-	disposable      bool
-	afterDisposable bool // so it refers to the picture before last
+	number     uint32 // it was taken so many frame intervals after the world began
+	layer      uint8
+	key        bool
+	disposable bool
+	middle     bool  // only the picture after it refers to it
+	passes     uint8 // the pictures between it and its reference
+	sinceBase  uint8 // how many pictures ago the last one came that was neither disposable nor middle
 }
 
 // follows reports whether a decoder that has just had the given picture can take this one.
 func (p picture) follows(last picture) bool {
-	reference, kept := p.number-1, last.number
-	if p.afterDisposable {
-		reference--
-	}
-	if last.disposable {
-		kept--
-	}
-	return p.key || p.layer == last.layer && reference == kept
+	reference := p.number - 1 - uint32(p.passes)
+	return p.key || p.layer == last.layer && (reference == last.number-uint32(last.sinceBase) || last.middle && reference == last.number)
 }
 
 // coding is how a stream's pictures travel. Its headers are real, and no decoder could play what follows them.
@@ -44,10 +40,10 @@ type coding interface {
 	peek(payload []byte) (picture, bool)
 }
 
-// coding returns H.264 for a stream with disposable frames, since an origin can prove no others.
+// coding returns H.264 for a stream with temporal levels, whose headers are the simpler to write.
 func (s stream) coding() coding {
 	if s.disposable > 0 {
-		return asH264{}
+		return asH264{middle: s.middle > 0}
 	}
 	return asVP8{}
 }
@@ -92,10 +88,13 @@ func (asVP8) read(frame []byte) picture {
 }
 
 // asH264 makes a frame of one slice: its header, its picture as text, filling, and a checksum of those two as text.
-type asH264 struct{ h264.Format }
+type asH264 struct {
+	h264.Format
+	middle bool
+}
 
 const (
-	pictureMark, pictureText = "picture", "%d %d %t %t %t ;"
+	pictureMark, pictureText = "picture", "%d %d %t %t %t %d %d ;"
 	checksumText, sumDigits  = "%08x", 8
 	startCode                = "\x00\x00\x01"
 )
@@ -105,13 +104,18 @@ func (asH264) codec() media.Codec { return media.H264 }
 func (c asH264) pack(p picture, size int, references uint8) [][]byte {
 	// The lab's parameter sets give frame_num eight bits. Default reference lists and marking follow it.
 	head := []byte{0, 0, 1, 0x41, 0x9a | references>>7, references << 1, 0x3f}
-	if p.disposable {
+	switch {
+	case p.disposable:
 		head[len(startCode)] = 0x01
-	} else if p.key {
-		sps, pps := must(synth.NewVideo(synth.VideoConfig{Height: 180 << p.layer})).ParameterSets()
-		head = bytes.Join([][]byte{nil, sps, pps, {0x65, 0x88, 0x80, 0x7f}}, []byte(startCode))
+	case p.middle:
+		head[len(startCode)] = 0x21
+	case p.key:
+		sps, pps := must(synth.NewVideo(synth.VideoConfig{Height: 180 << p.layer, Middle: c.middle})).ParameterSets()
+		head = bytes.Join([][]byte{nil, sps, pps, {0x65, 0x88, 0x80, 0x4f}}, []byte(startCode))
+	case c.middle: // its list begins with the reference before last
+		head = append(head[:len(head)-1], 0xd1, 0x1f)
 	}
-	body := fmt.Appendf([]byte(pictureMark), pictureText, p.number, p.layer, p.key, p.disposable, p.afterDisposable)
+	body := fmt.Appendf([]byte(pictureMark), pictureText, p.number, p.layer, p.key, p.disposable, p.middle, p.passes, p.sinceBase)
 	body = append(body, bytes.Repeat([]byte{'.'}, max(size-len(head)-len(body)-sumDigits, 0))...)
 	return c.Pack(fmt.Appendf(append(head, body...), checksumText, crc32.ChecksumIEEE(body)), media.MaxPayload)
 }
@@ -128,7 +132,7 @@ func (c asH264) unpack(scratch *[]byte, payloads [][]byte) (picture, bool) {
 func (asH264) peek(payload []byte) (p picture, ok bool) {
 	_, text, found := bytes.Cut(payload, []byte(pictureMark))
 	if found {
-		_, err := fmt.Fscanf(bytes.NewReader(text), pictureText, &p.number, &p.layer, &p.key, &p.disposable, &p.afterDisposable)
+		_, err := fmt.Fscanf(bytes.NewReader(text), pictureText, &p.number, &p.layer, &p.key, &p.disposable, &p.middle, &p.passes, &p.sinceBase)
 		ok = err == nil
 	}
 	return p, ok

@@ -66,10 +66,16 @@ func (e *encoder) encode(p picture, size int, s stream) [][]byte {
 	if p.key {
 		e.references = 0
 	} else if s.disposable > 0 {
-		p.disposable, p.afterDisposable = !e.last.disposable, e.last.disposable
 		share := 1 - s.disposable
-		if p.disposable {
-			share = s.disposable
+		switch since := e.last.sinceBase + 1; {
+		case !e.last.disposable:
+			p.disposable, p.sinceBase, share = true, since, s.disposable
+		case s.middle > 0 && since == 2:
+			p.middle, p.sinceBase, p.passes, share = true, since, 1, 2*s.middle
+		case s.middle > 0:
+			p.passes, share = since-1, 2*(share-s.middle)
+		default:
+			p.passes = 1
 		}
 		size = int(2 * share * float64(size))
 	}

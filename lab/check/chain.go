@@ -11,6 +11,7 @@ import (
 type chain struct {
 	tag   synth.StreamTag
 	last  synth.Truth // the newest frame accepted
+	held  synth.Held
 	begun bool
 }
 
@@ -26,14 +27,13 @@ func (c *chain) accept(t synth.Truth, err error) (kind record.FlawKind, detail s
 		return record.Repeat, "it had been delivered already"
 	case c.begun && t.Frame < c.last.Frame:
 		return record.Reorder, fmt.Sprintf("it came after frame %d", c.last.Frame)
-	case !t.Key && !t.Audio && (!c.begun || !t.Follows(c.last)):
+	case !t.Key && !t.Audio && (!c.begun || !c.held.Decodes(t)):
 		return record.BrokenChain, fmt.Sprintf("it depends on frame %d of layer %d, which the decoder does not hold", t.Reference, t.Layer)
 	}
 	c.last, c.begun = t, true
+	c.held.Take(t)
 	return "", ""
 }
 
 // assumeReference takes the frame that t refers to for delivered. The order of frames is still judged by the last one seen.
-func (c *chain) assumeReference(t synth.Truth) {
-	c.last.Reference, c.last.Disposable, c.last.Layer, c.last.Publication = t.Reference, true, t.Layer, t.Publication
-}
+func (c *chain) assumeReference(t synth.Truth) { c.held.Assume(t) }

@@ -8,7 +8,7 @@ import (
 )
 
 // layered is footage whose odd frames are disposable.
-var layered = [2][][][]byte{shoot(stream, low, true), shoot(stream, high, true)}
+var layered = [2][][][]byte{shoot(stream, low, 2), shoot(stream, high, 2)}
 
 // playOnly is play for that footage. It leaves out the frames that drop names, and closes up the packets' numbers.
 func (g *testViewer) playOnly(layer, first, end int, drop func(frame int) bool) *testViewer {

@@ -30,15 +30,15 @@ var (
 	footage    = [2][][][]byte{film(stream, low), film(stream, high)} // payloads, by layer and frame
 )
 
-func film(name string, layer uint8) [][][]byte { return shoot(name, layer, false) }
+func film(name string, layer uint8) [][][]byte { return shoot(name, layer, 1) }
 
-func shoot(name string, layer uint8, disposable bool) (frames [][][]byte) {
-	video, err := synth.NewVideo(synth.VideoConfig{Stream: name, Layer: layer, Height: 90, Slices: 2})
+func shoot(name string, layer uint8, levels int) (frames [][][]byte) {
+	video, err := synth.NewVideo(synth.VideoConfig{Stream: name, Layer: layer, Height: 90, Slices: 2, Middle: levels == 3})
 	if err != nil {
 		panic(err)
 	}
 	for n := range lastFrame + 1 {
-		units, truth := video.Encode(synth.Shot{Frame: uint32(n), Publication: 1, Key: n%groupFrames == 0, Disposable: disposable, Bytes: frameBytes[layer], Sent: when(n)})
+		units, truth := video.Encode(synth.Shot{Frame: uint32(n), Publication: 1, Key: n%groupFrames == 0, Disposable: levels > 1, Middle: true, Bytes: frameBytes[layer], Sent: when(n)})
 		var payloads [][]byte
 		if truth.Key {
 			sps, pps := video.ParameterSets()

@@ -23,6 +23,8 @@ type Config struct {
 	Slices    int       `yaml:"slices,omitempty"` // per frame; default 1
 	// Disposable is the share of a layer's bytes in frames that no other refers to, which every second frame then is. A browser's temporal layers have 0.3.
 	Disposable float64 `yaml:"disposable,omitempty"`
+	// Middle is the share in frames of a middle level, which every fourth frame then is. It needs Disposable. A browser's three levels have 0.25.
+	Middle float64 `yaml:"middle,omitempty"`
 
 	// Trail is what its URLs state as trail=. DefaultTrail leaves that out, as a stock encoder does.
 	Trail        time.Duration `yaml:"trail,omitempty"`
@@ -113,6 +115,7 @@ func (c Config) Validate() error {
 		within("frame_rate", c.FrameRate, 0.1, 240),
 		within("the number of layers", len(c.Layers), 1, media.MaxLayers),
 		within("disposable", c.Disposable, 0, 0.5),
+		within("middle", c.Middle, 0, min(c.Disposable, 0.25)),
 		within("audio", c.Audio, 0, 400*link.Kbit),
 		within("packet_size", c.PacketSize, 200, 1500),
 		within("keyframes.every", c.Keyframes.Every, time.Millisecond, 24*time.Hour),

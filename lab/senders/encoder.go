@@ -19,14 +19,14 @@ type encoder struct {
 	random *rand.Rand
 	coded  func(stream string, height int, units [][]byte)
 
-	frame      uint32        // the next one's number
-	keyAt      time.Duration // the first frame captured from then on is a keyframe
-	period     int64         // the keyframe period in which the last frame lay
-	setsSent   bool
-	stopped    bool
-	still      bool
-	disposable bool // the last frame was
-	sceneAt    time.Duration
+	frame    uint32        // the next one's number
+	keyAt    time.Duration // the first frame captured from then on is a keyframe
+	period   int64         // the keyframe period in which the last frame lay
+	setsSent bool
+	stopped  bool
+	still    bool
+	inGroup  int // the next frame's place after the last keyframe
+	sceneAt  time.Duration
 }
 
 const never = time.Duration(math.MaxInt64)
@@ -42,7 +42,7 @@ func newEncoder(config *Config, index, rank int, options Options) (*encoder, err
 
 // resize begins a new sequence of pictures, with new parameter sets.
 func (e *encoder) resize(height int) error {
-	video, err := synth.NewVideo(synth.VideoConfig{Stream: e.config.Stream, Layer: uint8(e.rank), Height: height, Slices: e.config.Slices})
+	video, err := synth.NewVideo(synth.VideoConfig{Stream: e.config.Stream, Layer: uint8(e.rank), Height: height, Slices: e.config.Slices, Middle: e.config.Middle > 0})
 	if err == nil {
 		e.video, e.layer.Height = video, height
 		e.restart()
@@ -66,9 +66,12 @@ func (e *encoder) skip() { e.frame++ }
 // encode returns the next frame's RTP payloads, which are good until the next call.
 func (e *encoder) encode(publication uint16, sent time.Time) ([][]byte, synth.Truth) {
 	shot := synth.Shot{Frame: e.frame, Publication: publication, Key: e.nextIsKey(), Sent: sent}
-	shot.Disposable = e.config.Disposable > 0 && !shot.Key && !e.disposable
-	e.disposable = shot.Disposable
-	mean := e.config.deltaBytes(e.layer, shot.Disposable)
+	if shot.Key {
+		e.inGroup = 0
+	}
+	shot.Disposable, shot.Middle = e.config.Disposable > 0 && e.inGroup%2 == 1, e.config.Middle > 0 && e.inGroup%4 == 2
+	e.inGroup++
+	mean := e.config.deltaBytes(e.layer, shot)
 	if shot.Key {
 		_, mean = e.config.frameBytes(e.layer)
 	} else if e.still {

@@ -83,20 +83,26 @@ func TestLayersKeepTheirRatesAndDifferInSize(t *testing.T) {
 	}
 }
 
-func TestDisposableFramesHaveTheirShareOfTheBytes(t *testing.T) {
-	for _, e := range encodersOf(t, parse(t, "disposable: 0.3, layers: [{rate: 300kbit}, {rate: 2Mbit}]")) {
-		var all, disposable int
-		var last synth.Truth
-		for _, f := range encodeUntil(t, e, 20*time.Second) {
-			if f.Disposable != (f.Frame%2 == 1) || !f.Key && !f.Follows(last) {
-				t.Fatalf("%+v follows %+v", f.Truth, last)
+func TestTemporalLevelsHaveTheirShareOfTheBytes(t *testing.T) {
+	for setting, share := range map[string]int{"": 0, "middle: 0.25,": 25} {
+		for _, e := range encodersOf(t, parse(t, setting+" disposable: 0.3, layers: [{rate: 300kbit}, {rate: 2Mbit}]")) {
+			var all, disposable, middle int
+			var held synth.Held
+			for _, f := range encodeUntil(t, e, 20*time.Second) {
+				if f.Disposable != (f.Frame%2 == 1) || f.Middle != (share > 0 && f.Frame%4 == 2) || !held.Decodes(f.Truth) {
+					t.Fatalf("%+v follows %+v", f.Truth, held)
+				}
+				held.Take(f.Truth)
+				if all += f.Length; f.Disposable {
+					disposable += f.Length
+				} else if f.Middle {
+					middle += f.Length
+				}
 			}
-			if all, last = all+f.Length, f.Truth; f.Disposable {
-				disposable += f.Length
+			if rate := link.Rate(all * 8 / 20); rate < e.layer.Rate*95/100 || rate > e.layer.Rate*105/100 || disposable < all*28/100 || disposable > all*32/100 ||
+				middle < all*(share-2)/100 || middle > all*(share+2)/100 {
+				t.Errorf("a layer of %v sent %v, with %d%% of it disposable and %d%% middle", e.layer.Rate, rate, 100*disposable/all, 100*middle/all)
 			}
-		}
-		if rate := link.Rate(all * 8 / 20); rate < e.layer.Rate*95/100 || rate > e.layer.Rate*105/100 || disposable < all*28/100 || disposable > all*32/100 {
-			t.Errorf("a layer of %v sent %v, with %d%% of it disposable", e.layer.Rate, rate, 100*disposable/all)
 		}
 	}
 }

@@ -43,15 +43,21 @@ func (c Config) heightFor(layer Layer, below int) int {
 	return height
 }
 
-// deltaBytes shares the mean size of two deltas between a reference and a disposable one.
-func (c Config) deltaBytes(layer Layer, disposable bool) int {
+// deltaBytes shares the mean size of two deltas between a reference and a disposable one, and that of two references between the base and the middle level.
+func (c Config) deltaBytes(layer Layer, shot synth.Shot) int {
 	delta, _ := c.frameBytes(layer)
 	if c.Disposable == 0 {
 		return delta
 	}
 	spare := min(int(2*c.Disposable*float64(layer.Rate)/8/c.FrameRate), delta)
-	if disposable {
+	middle := min(int(4*c.Middle*float64(layer.Rate)/8/c.FrameRate), 2*delta-spare)
+	switch {
+	case shot.Disposable:
 		return spare
+	case shot.Middle:
+		return middle
+	case c.Middle > 0:
+		return 2*(2*delta-spare) - middle
 	}
 	return 2*delta - spare
 }

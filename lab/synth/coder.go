@@ -12,8 +12,10 @@ type coder struct {
 	geometry
 	tints          []tint // per macroblock row
 	picture, shown mosaic // what is being coded, and what the decoder holds for reference
+	base           mosaic // while that is a middle picture: the one before it
 
 	key, disposable     bool
+	middle, holdsMiddle bool
 	keyframes, sinceKey int // the latter counts reference pictures, with the keyframe
 	sliceTop            int // the slice's first row of cells: nothing above it may be used
 
@@ -58,6 +60,9 @@ func (r *residuals) pattern() (pattern uint8) {
 // code writes c.picture as slices, with the macroblocks in raw (a rising list) uncompressed.
 func (c *coder) code(units [][]byte, frame Truth, sliceCount int, raw []int) [][]byte {
 	c.key, c.disposable, c.out = frame.Key, frame.Disposable, c.out[:0]
+	if c.middle = frame.Middle; c.holdsMiddle && !c.disposable {
+		c.shown, c.base = c.base, c.shown
+	}
 	if c.key {
 		c.keyframes, c.sinceKey = c.keyframes+1, 0
 		for i := range c.modes {
@@ -72,7 +77,8 @@ func (c *coder) code(units [][]byte, frame Truth, sliceCount int, raw []int) [][
 		units = append(units, c.end(start))
 	}
 	if !c.disposable {
-		c.picture, c.shown, c.sinceKey = c.shown, c.picture, c.sinceKey+1
+		c.picture, c.base, c.shown = c.base, c.shown, c.picture
+		c.sinceKey, c.holdsMiddle = c.sinceKey+1, c.middle
 	}
 	return units
 }

@@ -10,24 +10,30 @@ const (
 
 	frameNumberBits = 8
 	// Every frame but a disposable one is a reference. Encoders mark keyframes the highest.
-	deltaImportance = 2
-	keyImportance   = 3
+	middleImportance = 1
+	deltaImportance  = 2
+	keyImportance    = 3
 )
 
-// sequenceParameterSet describes Constrained Baseline with one reference and no reordering (7.3.2.1).
-func sequenceParameterSet(g geometry) []byte {
+// sequenceParameterSet describes Constrained Baseline with no reordering (7.3.2.1). It has one reference,
+// or for a middle level two, and gaps in frame_num where those pictures are left out.
+func sequenceParameterSet(g geometry, middle bool) []byte {
+	references := 1
+	if middle {
+		references = 2
+	}
 	var w bitWriter
 	start := w.begin(keyImportance, nalSPS)
 	w.put(0x42e0, 16)
 	w.put(g.level(), 8)
-	w.unsigned(0, frameNumberBits-4, 2, 1) // id, frame_num's size, output in decoding order, references
-	w.put(0, 1)                            // no gaps in frame_num
+	w.unsigned(0, frameNumberBits-4, 2, references) // id, frame_num's size, output in decoding order, references
+	w.put(references-1, 1)                          // gaps in frame_num
 	w.unsigned(g.columns-1, g.rows-1)
 	w.put(0b111, 3) // progressive, direct_8x8_inference, cropped
 	w.unsigned(0, 0, 0, (g.rows*macroblockPixels-g.height)/2)
 	// Without this much usability information, hardware decoders hold frames back.
 	w.put(0b1_00000000_1_1, 11)
-	w.unsigned(0, 0, 16, 16, 0, 1) // no size limits; no reordering; one frame buffered
+	w.unsigned(0, 0, 16, 16, 0, references) // no size limits; no reordering; only those frames buffered
 	return w.end(start)
 }
 
@@ -61,8 +67,19 @@ func (c *coder) beginSlice(firstMacroblock int) (start int) {
 		c.unsigned(firstMacroblock, allPredicted, 0)
 		c.put(c.sinceKey%(1<<frameNumberBits), frameNumberBits)
 		c.put(0, 2) // the default reference list
-	default:
+	case c.holdsMiddle:
 		start = c.begin(deltaImportance, nalDelta)
+		c.unsigned(firstMacroblock, allPredicted, 0)
+		c.put(c.sinceKey%(1<<frameNumberBits), frameNumberBits)
+		c.put(1, 2)         // a list of its own,
+		c.unsigned(0, 1, 3) // which has the reference before last
+		c.put(0, 1)         // the default marking
+	default:
+		importance := deltaImportance
+		if c.middle {
+			importance = middleImportance
+		}
+		start = c.begin(importance, nalDelta)
 		c.unsigned(firstMacroblock, allPredicted, 0)
 		c.put(c.sinceKey%(1<<frameNumberBits), frameNumberBits)
 		c.put(0, 3) // the default reference list and marking
@@ -79,7 +96,7 @@ func (c *coder) truthMessage(size int) []byte {
 	const filler, userDataUnregistered, framing = 3, 5, 4
 	w := &c.bitWriter
 	start := w.begin(0, nalSEI)
-	if c.disposable {
+	if c.disposable || c.middle {
 		w.put(filler, 8)
 	} else {
 		w.put(userDataUnregistered, 8)

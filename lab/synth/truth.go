@@ -22,17 +22,9 @@ type Truth struct {
 	Layer       uint8  // 0 has the lowest bitrate
 	Key         bool
 	Disposable  bool // no frame refers to it
+	Middle      bool // only the disposable frame after it does
+	AboveMiddle bool // it is that frame
 	Audio       bool
-}
-
-// Follows reports whether a decoder holds the frame that t refers to, if the last that it has decoded is the given one.
-// It keeps one picture for reference, which a disposable frame leaves as it was.
-func (t Truth) Follows(last Truth) bool {
-	kept := last.Frame
-	if last.Disposable {
-		kept = last.Reference
-	}
-	return t.Reference == kept && t.Layer == last.Layer && t.Publication == last.Publication
 }
 
 // StreamTag stands for a stream's name in a few bytes.
@@ -53,7 +45,8 @@ const (
 	// headBytes is how far into a frame's coded bytes the truth may reach.
 	headBytes = 64
 
-	layerMask      = 0x0f
+	layerMask      = 0x07
+	middleFlag     = 0x08 // beside disposableFlag, it stands for AboveMiddle
 	keyFlag        = 0x10
 	audioFlag      = 0x20
 	disposableFlag = 0x40
@@ -91,6 +84,9 @@ func (t Truth) appendFields(b []byte) []byte {
 	if t.Disposable {
 		flags |= disposableFlag
 	}
+	if t.Middle || t.AboveMiddle {
+		flags |= middleFlag
+	}
 	b = appendField(b, uint64(t.Stream), 4)
 	b = appendField(b, uint64(t.Frame), 5)
 	b = appendField(b, uint64(t.Reference), 5)
@@ -124,6 +120,7 @@ func parseTruth(b []byte) (t Truth, checksum uint64) {
 	t.Publication = uint16(field(3))
 	flags := field(1)
 	t.Layer, t.Key, t.Audio, t.Disposable = uint8(flags&layerMask), flags&keyFlag != 0, flags&audioFlag != 0, flags&disposableFlag != 0
+	t.Middle, t.AboveMiddle = flags&middleFlag != 0 && !t.Disposable, flags&middleFlag != 0 && t.Disposable
 	t.Sent = time.UnixMicro(int64(field(8)))
 	return t, field(checksumBytes)
 }

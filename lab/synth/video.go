@@ -18,6 +18,8 @@ type VideoConfig struct {
 	Layer  uint8
 	Height int // one of Heights
 	Slices int // per frame; 0 means 1
+	// Middle allows frames of a middle temporal level, for which the decoder keeps two references.
+	Middle bool
 }
 
 // Video writes the frames of one layer. One goroutine owns it.
@@ -28,9 +30,10 @@ type Video struct {
 	sps, pps []byte
 
 	reference   uint32        // the number of the last frame that was not disposable
+	base        uint32        // and of the last that was no middle frame either
 	sceneryAt   time.Duration // the moment that the scenery shows
 	owed        int           // bytes asked for and not yet written; negative after an overshoot
-	mosaicBytes [3]int        // what a delta, a keyframe and a disposable frame have lately cost without their padding
+	mosaicBytes [4]int        // what a delta, a keyframe, a disposable and a middle frame have lately cost without their padding
 	raw         []int
 	units       [][]byte
 }
@@ -42,6 +45,8 @@ type Shot struct {
 	Key         bool
 	// Disposable asks for a frame that no other refers to. A keyframe cannot be one, and nor can two frames in a row.
 	Disposable bool
+	// Middle asks for one that only a disposable frame just after it refers to. The reference before it must be none itself.
+	Middle bool
 	// Bytes is the size to aim for. What one frame misses it by, the next ones make up.
 	Bytes int
 	// At is the time since the stream began; the scenery moves with it.
@@ -59,10 +64,10 @@ func NewVideo(config VideoConfig) (*Video, error) {
 		return nil, fmt.Errorf("a picture %d high can have at most %d slices, not %d", g.height, g.rows, config.Slices)
 	}
 	config.Slices = max(config.Slices, 1)
-	v := &Video{config: config, scene: newScene(g, config.Stream), sps: sequenceParameterSet(g), pps: pictureParameterSet()}
+	v := &Video{config: config, scene: newScene(g, config.Stream), sps: sequenceParameterSet(g, config.Middle), pps: pictureParameterSet()}
 	cells := len(v.scene.backdrop.tones)
 	v.coder = coder{
-		geometry: g, tints: v.scene.tints, picture: newMosaic(g), shown: newMosaic(g),
+		geometry: g, tints: v.scene.tints, picture: newMosaic(g), shown: newMosaic(g), base: newMosaic(g),
 		coefficients: make([]uint8, cells), modes: make([]uint8, cells),
 		grain: uint64(TagOf(config.Stream))<<8 | uint64(config.Layer),
 	}
@@ -86,10 +91,15 @@ func (v *Video) Encode(shot Shot) ([][]byte, Truth) {
 	if truth.Key {
 		truth.Reference, cost = shot.Frame, &v.mosaicBytes[1]
 	}
-	if truth.Disposable = shot.Disposable && !truth.Key && !v.coder.disposable; truth.Disposable {
-		cost = &v.mosaicBytes[2]
-	} else {
-		v.reference = shot.Frame
+	switch afterMiddle := v.reference != v.base; {
+	case truth.Key:
+		v.reference, v.base = shot.Frame, shot.Frame
+	case shot.Disposable && !v.coder.disposable:
+		truth.Disposable, truth.AboveMiddle, cost = true, afterMiddle, &v.mosaicBytes[2]
+	case shot.Middle && v.config.Middle && !afterMiddle:
+		truth.Middle, v.reference, cost = true, shot.Frame, &v.mosaicBytes[3]
+	default:
+		truth.Reference, v.reference, v.base = v.base, shot.Frame, shot.Frame
 	}
 
 	// Thin layers pay for the counter first, and move the scenery when they can afford to.

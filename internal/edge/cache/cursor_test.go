@@ -1,8 +1,10 @@
 package cache
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,10 +23,13 @@ var game = media.StreamID{Broadcast: "cup", Stream: "game"}
 // layerPlan says how a simulated sender treats one layer.
 type layerPlan struct {
 	slot         media.TrackID
-	period, at   int // a keyframe on every frame n with n%period == at
-	late         int // frames by which it trails
-	every        int // it has only one frame in so many
-	references   int // only one frame in so many is a reference, and the others are disposable
+	period, at   int         // a keyframe on every frame n with n%period == at
+	late         int         // frames by which it trails
+	every        int         // it has only one frame in so many
+	references   int         // only one frame in so many is a reference, and the others are disposable
+	codec        media.Codec // if not H.264
+	size         int         // its picture's is that of this rank, less one, if not of its place in the show
+	levels       *levelPlan
 	stopped      bool
 	slip         media.Position
 	skew         media.Position
@@ -40,7 +45,8 @@ type show struct {
 	t          *testing.T
 	now        mono.Time
 	frame      int
-	layers     []*layerPlan          // lowest first
+	layers     []*layerPlan // lowest first
+	codecs     media.Codecs
 	told       uint8                 // what the origin says of their number
 	skew       media.Position        // and of their alignment
 	name       media.PublicationName // of the current publication
@@ -97,8 +103,11 @@ func (s *show) emit(rank int, l *layerPlan) {
 	if n < 0 || l.stopped || n%max(l.every, 1) != 0 || !key && l.previousSent == nil {
 		return
 	}
+	if l.size > 0 {
+		rank = l.size - 1
+	}
 	f := &media.Frame{
-		Track: l.slot, Codec: media.H264, Key: key, Width: uint16(320 << rank), Height: uint16(180 << rank), Layers: s.told, Skew: s.skew + l.says, Slip: l.slip,
+		Track: l.slot, Codec: cmp.Or(l.codec, media.H264), Codecs: s.codecs, Key: key, Width: uint16(320 << rank), Height: uint16(180 << rank), Layers: s.told, Skew: s.skew + l.says, Slip: l.slip,
 		Position: firstPosition + media.Position(n)*media.Ticks(frameTime) + l.skew, Payloads: [][]byte{make([]byte, 100<<rank)},
 	}
 	binary.BigEndian.PutUint32(f.Payloads[0], uint32(n))
@@ -106,6 +115,9 @@ func (s *show) emit(rank int, l *layerPlan) {
 		f.Skew += l.keySkew
 	} else {
 		s.references[f], f.Disposable = l.reference, n%max(l.references, 1) != 0
+	}
+	if l.levels != nil {
+		s.references[f] = l.levels.code(f)
 	}
 	if l.previousSent = f; !f.Disposable {
 		l.reference = f
@@ -137,12 +149,14 @@ func (w *watcher) aim(rank int) {
 
 func (w *watcher) last() *media.Frame { return w.frames[len(w.frames)-1] }
 
-// kept returns the frame that the viewer's decoder holds for reference.
-func (w *watcher) kept() *media.Frame {
-	if last := w.last(); !last.Disposable {
-		return last
+// holds reports whether the viewer's decoder has had a frame, and since then no keyframe.
+func (w *watcher) holds(reference *media.Frame) bool {
+	for _, f := range slices.Backward(w.frames) {
+		if f == reference || f.Key {
+			return f == reference
+		}
 	}
-	return w.show.references[w.last()]
+	return false
 }
 
 func (w *watcher) look() {
@@ -150,7 +164,7 @@ func (w *watcher) look() {
 	w.Follow()
 	for f, stamp := w.Next(w.show.now); f != nil; f, stamp = w.Next(w.show.now) {
 		switch {
-		case !f.Key && (len(w.frames) == 0 || w.show.references[f] != w.kept()):
+		case !f.Key && !w.holds(w.show.references[f]):
 			t.Fatalf("frame %d came without its reference", instant(f))
 		case len(w.frames) > 0 && instant(f) <= instant(w.last()):
 			t.Fatalf("frame %d came after frame %d", instant(f), instant(w.last()))

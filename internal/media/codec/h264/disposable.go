@@ -15,7 +15,7 @@ import (
 //   - A field is no picture by itself, since the decoder pairs it with the next.
 //   - Parameter sets outlast the picture that brings them, and most SEI is meant for the viewer.
 //
-// The Recutter checks the numbers and the parameter sets, and leavesNoTrace the rest.
+// The Recutter checks the numbers and the parameter sets, and holdsOnlyItsPicture the rest.
 
 // SEI messages (annex D) that say nothing beyond their own picture, or may not.
 const (
@@ -27,14 +27,14 @@ const (
 // captionsPrefix begins ATSC A/53 captions: the codes of the country and of ATSC, its identifier, and the type of cc_data.
 var captionsPrefix = []byte("\xb5\x00\x31GA94\x03")
 
-// leavesNoTrace reports whether a frame's units are the slices of one non-reference picture, with nothing beside them that a viewer would miss.
-func leavesNoTrace(units [][]byte, set sequenceSet) bool {
+// holdsOnlyItsPicture reports whether a frame's units are the slices of one picture with a given nal_ref_idc, and nothing beside them that a viewer would miss.
+func holdsOnlyItsPicture(units [][]byte, set sequenceSet, priority byte) bool {
 	var number uint32
 	leading := leadingSlice(units)
 	for i, unit := range units {
 		switch unit[0] & typeMask {
 		case typeSlice:
-			if unit[0]&priorityMask != 0 {
+			if unit[0]&priorityMask != priority {
 				return false
 			}
 			header, err := parseSliceHeader(unit)

@@ -31,6 +31,7 @@ type Recutter struct {
 	numbering numbering
 	losses    losses
 	vetting   vetting
+	middle    middle
 	announced idSet // the picture sets that last led a frame
 
 	replacement replacement
@@ -183,7 +184,9 @@ func (r *Recutter) layOut(sets parameterSets, units [][]byte, doubted bool, trus
 		frame.Preamble, frame.Width, frame.Height = true, sequence.width, sequence.height
 		r.sequence, r.recoveryPoint = sequence.sequenceSet, false
 	}
-	frame.Disposable = known && preamble == nil && r.numbering.inStep() && leavesNoTrace(units, sequence.sequenceSet)
+	plain := known && preamble == nil && r.numbering.inStep()
+	frame.Disposable = plain && holdsOnlyItsPicture(units, sequence.sequenceSet, 0)
+	r.markLevel(frame, sets, sequence.sequenceSet, units, plain)
 	frame.Payloads = pack(preamble, units, media.MaxPayload)
 	return frame, nil
 }

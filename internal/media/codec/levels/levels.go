@@ -37,7 +37,7 @@ type Tracker struct {
 	refuted bool      // the stream has broken the pattern in this group
 }
 
-// Watching reports whether Reads matters for the next frame, if that is not upper itself. Otherwise the codec need not work it out.
+// Watching reports whether Reads matters for the next frame. Otherwise the codec need not work it out.
 func (t *Tracker) Watching() bool { return t.held != [len(t.held)]int64{} }
 
 // Key takes a keyframe, which replaces every buffer.

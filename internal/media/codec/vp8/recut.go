@@ -22,17 +22,23 @@ type Recutter struct {
 	id, mask uint16 // of the latest frame; the mask is zero if that had none
 	counts   bool   // ids have risen by one
 	jumps    int
+	prover   prover
 }
 
 // Recut lays a frame out afresh.
 func (r *Recutter) Recut(payloads [][]byte) (*media.Frame, error) {
-	frame, err := Format{}.layOut(payloads)
+	data, err := Format{}.Unpack(make([]byte, 0, len(payloads)*media.MaxPayload), payloads)
+	if err != nil {
+		return nil, err
+	}
+	frame, err := Format{}.layOut(data)
 	if err != nil {
 		return nil, err
 	}
 	if !r.follows(payloads[0]) && !frame.Key {
 		return nil, errMissingPicture
 	}
+	r.prover.mark(frame, data)
 	return frame, nil
 }
 

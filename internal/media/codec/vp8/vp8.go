@@ -100,11 +100,7 @@ func (Format) Pack(frame []byte, limit int) [][]byte {
 }
 
 // layOut cuts a frame afresh.
-func (f Format) layOut(payloads [][]byte) (*media.Frame, error) {
-	data, err := f.Unpack(make([]byte, 0, len(payloads)*media.MaxPayload), payloads)
-	if err != nil {
-		return nil, err
-	}
+func (f Format) layOut(data []byte) (*media.Frame, error) {
 	if len(data) == 0 {
 		return nil, errEmpty
 	}

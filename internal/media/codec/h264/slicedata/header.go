@@ -58,6 +58,10 @@ type header struct {
 	redundant, resets      bool
 	references             [2]int // by list
 	quantiser, contextsSet int
+
+	listed    uint16 // as References returns it, for the entries that the slice has put in its first list itself
+	reordered int    // how many those are
+	unusual   bool   // it marks references itself, or names one that is not among the latest short-term ones
 }
 
 // lists returns how many reference lists the slice has.
@@ -95,9 +99,10 @@ func (p *Parser) readHeader(sequence Sequence, pictureSet, slice []byte) bool {
 	p.readPictureIdentity(key)
 	p.readReferenceLists()
 	if key {
-		p.bits(2)
+		p.unusual = p.bits(2)&1 != 0 // long_term_reference_flag
 	} else if slice[0]&priorityMask != 0 && p.flag() {
 		const resetOperation = 5
+		p.unusual = true
 		p.resets = p.readOperations([]int{0, 1, 1, 2, 1, 0, 1}, 0)>>resetOperation&1 != 0 // on the marking of references
 	}
 	if p.cabac && p.kind != sliceI {
@@ -152,7 +157,7 @@ func (p *Parser) readReferenceLists() {
 	}
 	for range p.lists() {
 		if p.flag() {
-			p.readOperations([]int{1, 1, 1, 0}, 3) // on the list's order
+			p.readReordering()
 		}
 	}
 	if weighted := p.kind == sliceP && p.weightedP || p.kind == sliceB && p.weightedB; !weighted {
@@ -167,6 +172,29 @@ func (p *Parser) readReferenceLists() {
 			if p.Chroma != Monochrome && p.flag() {
 				p.skip(4)
 			}
+		}
+	}
+}
+
+// readReordering follows section 7.3.3.1.
+func (p *Parser) readReordering() {
+	const earlier, later, end, window = 0, 1, 3, 16
+	for ago := 0; !p.failed; p.reordered++ {
+		switch operation := p.within(p.unsigned(), end); operation {
+		case end:
+			return
+		case earlier:
+			ago += p.unsigned() + 1
+		case later:
+			ago -= p.unsigned() + 1
+		default:
+			p.skip(1)
+			p.unusual = true
+		}
+		if ago < 1 || ago > window {
+			p.unusual = true
+		} else {
+			p.listed |= 1 << (ago - 1)
 		}
 	}
 }

@@ -13,6 +13,9 @@ import (
 // mostMacroblocks bounds the work for one slice. It is the size of a picture of the highest level, 6.2.
 const mostMacroblocks = 139264
 
+// longestHeader is in bytes, with weights for 64 references.
+const longestHeader = 1500
+
 // Parser reads slices. Its zero value is ready to use.
 type Parser struct {
 	// Yield, unless nil, is called after every few hundred macroblocks. It may block, to let other work go first.
@@ -54,8 +57,19 @@ func (p *Parser) Read(sequence Sequence, pictureSet, slice []byte) (Span, bool) 
 
 // Resets reports whether a slice has memory management operation 5, after which frame_num starts again. It reads only the header.
 func (p *Parser) Resets(sequence Sequence, pictureSet, slice []byte) bool {
-	const longestHeader = 1500 // bytes, with weights for 64 references
 	return p.readHeader(sequence, pictureSet, slice[:min(len(slice), longestHeader)]) && p.resets
+}
+
+// References returns the pictures from which a slice may be predicted: bit n stands for the one whose frame_num is n+1 below its own.
+// That holds if it and all slices since the keyframe are regular: I or P slices of frames, which leave marking to the sliding window.
+func (p *Parser) References(sequence Sequence, pictureSet, slice []byte) (back uint16, regular bool) {
+	if len(pictureSet) == 0 || !p.readHeader(sequence, pictureSet, slice[:min(len(slice), longestHeader)]) || p.unusual || p.field || p.kind == sliceB {
+		return 0, false
+	}
+	if p.kind == sliceP && p.references[0] > p.reordered { // the rest of the list has the latest first (section 8.2.4.2.1)
+		return p.listed | uint16(1<<min(p.references[0], 16)-1), true
+	}
+	return p.listed, true
 }
 
 // readVariableLength follows section 7.3.4 for CAVLC.
