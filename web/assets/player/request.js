@@ -1,4 +1,5 @@
 import { addFormatParameter } from '../common/sdp.js';
+import { stateSmooth } from './smooth.js';
 
 const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r\n';
 
@@ -68,10 +69,10 @@ export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, e
  * Sets two switches that browsers read only from their own offer. Without the first, Chromium decodes
  * a keyframe whose parameter sets are still being repaired, and shows damage until the next one.
  * Without the second it mixes the sound down to mono. It also asks a draining edge to keep the sound going until we have moved,
- * asks for the names of publications, and says that we ask again if the session is ended.
+ * asks for the names of publications, and says that we ask again if the session is ended, and which sizes we decode smoothly.
  * @param {string} sdp
  */
 export function tuneOffer(sdp) {
   const flagged = sdp.includes(FLAGS) ? sdp : sdp.replace(/^m=/m, `${FLAGS}m=`);
-  return addFormatParameter(addFormatParameter(flagged, 'H264', 'sps-pps-idr-in-keyframe=1'), 'opus', 'stereo=1');
+  return addFormatParameter(addFormatParameter(stateSmooth(flagged), 'H264', 'sps-pps-idr-in-keyframe=1'), 'opus', 'stereo=1');
 }

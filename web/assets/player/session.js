@@ -7,6 +7,7 @@ import { edgeOfPair, selectedEdge } from '../common/migration.js';
 import { Line } from './line.js';
 import { Progress } from './progress.js';
 import { tuneOffer, watchPath } from './request.js';
+import { prepareSmooth } from './smooth.js';
 import { prepareSEI } from './sei.js';
 
 /** @import { Doors, Interest } from '../common/doors.js' */
@@ -59,7 +60,7 @@ export class Session {
    */
   static async create(...args) {
     const [, choices] = args;
-    await Promise.all([prepareCertificate(), choices.some(({ timedData }) => timedData) && prepareSEI()]);
+    await Promise.all([prepareCertificate(), prepareSmooth(), choices.some(({ timedData }) => timedData) && prepareSEI()]);
     return new Session(...args);
   }
 

@@ -6,6 +6,9 @@ const LEAST_BITRATE = 200_000;
 const LEAST_WIDTH = 240;
 const LEAST_PIXELS = 240 * 135;
 
+// Three temporal levels let an edge halve or quarter a viewer's frame rate at once, with no keyframe. Firefox ignores this.
+const SCALABILITY_MODE = 'L1T3';
+
 /**
  * Returns the layers to send, lowest first, each half as wide as the next.
  * @param {{width?: number, height?: number}} picture
@@ -17,6 +20,7 @@ export function encodings({ width = 1280, height = 720 }, simulcast) {
   const scales = simulcast ? [4, 2, 1].filter((scale) => scale === 1 || fits(scale)) : [1];
   return scales.map((scale, layer) => ({
     ...(scales.length > 1 && { rid: String(layer) }),
+    scalabilityMode: SCALABILITY_MODE,
     scaleResolutionDownBy: scale,
     maxBitrate: Math.max(Math.round((width * height * BITS_PER_PIXEL) / scale ** 2), LEAST_BITRATE),
   }));
