@@ -1,10 +1,9 @@
 import assert from 'node:assert/strict';
-import { spawn } from 'node:child_process';
 import { join as joinPath } from 'node:path';
 import { test } from 'node:test';
-import { fingerprint } from './site/barcode.js';
 import { Cluster, LAYERS } from './support/cluster.js';
-import { installed, scratch } from './support/programs.js';
+import { scratch } from './support/programs.js';
+import { referenceDecode } from './support/reference.js';
 import { assertRising, join } from './support/screen.js';
 import { openSite } from './support/site.js';
 import { sleep, until } from './support/wait.js';
@@ -13,25 +12,6 @@ const QUALITIES = /** @type {const} */ (['low', 'medium', 'auto']);
 // Up and down, by one layer and by two.
 const ROUND = [1, 2, 0, 2, 1, 0];
 const SWITCHES = 50;
-
-/**
- * Decodes a layer with ffmpeg, and returns a key for each of its pictures.
- * @param {string} file H.264, as the sender sent it
- * @param {number} height
- */
-async function referenceDecode(file, height) {
-  const width = (height * 16) / 9;
-  const frameBytes = (width * height * 3) / 2;
-  const ffmpeg = spawn(installed('ffmpeg'), ['-v', 'error', '-i', file, '-fps_mode', 'passthrough', '-f', 'rawvideo', '-']);
-  const keys = [];
-  let pending = Buffer.alloc(0);
-  for await (const chunk of ffmpeg.stdout) {
-    for (pending = Buffer.concat([pending, chunk]); pending.length >= frameBytes; pending = pending.subarray(frameBytes)) {
-      keys.push(JSON.stringify(fingerprint(pending, width, height)));
-    }
-  }
-  return keys;
-}
 
 test('through 2% loss, a late join and 50 layer switches, every picture matches a reference decode', async (t) => {
   const cluster = await Cluster.start(t);

@@ -74,7 +74,7 @@ func (l Line) Extension(uri string) uint8 {
 type Local struct {
 	transport.Credentials
 	Identity *transport.Identity
-	Overlaps bool // its offer has the flags sdp.Overlap, sdp.Names and sdp.AsksAgain
+	Overlaps bool // its offer has the flags sdp.Overlap, sdp.Names, sdp.AsksAgain and sdp.Skips
 	Lines    bool // and sdp.Lines
 }
 
@@ -101,7 +101,7 @@ func (l Local) Offer(lines []Line) string {
 	}
 	w.line("\r\na=msid-semantic: WMS")
 	if l.Overlaps {
-		w.line("a=" + sdp.Overlap + "\r\na=" + sdp.Names + "\r\na=" + sdp.AsksAgain)
+		w.line("a=" + sdp.Overlap + "\r\na=" + sdp.Names + "\r\na=" + sdp.AsksAgain + "\r\na=" + sdp.Skips)
 	}
 	if l.Lines {
 		w.line("a=" + sdp.Lines)

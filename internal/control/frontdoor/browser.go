@@ -14,3 +14,6 @@ var browsersOffer = regexp.MustCompile(`(?m)^o=mozilla|^a=extmap:\S+ http://www\
 func sentByBrowser(r *http.Request, offer string) bool {
 	return strings.HasPrefix(r.UserAgent(), "Mozilla/") && r.Header.Get("Origin") != "" && browsersOffer.MatchString(offer)
 }
+
+// isChromium reports whether a request is from that family of browsers. Chrome on iOS, which is WebKit, calls itself CriOS.
+func isChromium(r *http.Request) bool { return strings.Contains(r.UserAgent(), "Chrome/") }

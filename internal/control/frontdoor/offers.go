@@ -107,7 +107,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if malformed != nil {
 		return signal.Refuse(signal.BadRequest, "the query is malformed")
 	}
-	request := signal.WatchRequest{Broadcast: broadcast, Holder: caller.holder}
+	request := signal.WatchRequest{Broadcast: broadcast, Holder: caller.holder, Chromium: isChromium(r)}
 	caller.name = caller.holder.Token + " " + subscriber(r.RemoteAddr).String()
 	if request.Streams, err = parseSubscriptions(broadcast, r.PathValue("stream"), query); err != nil {
 		return err

@@ -58,6 +58,8 @@ type WatchRequest struct {
 	Vouched bool `codec:",omitempty"`
 	// Follows says that the viewer is to be told which streams are live. With Open it may add streams, since its token is for the whole broadcast.
 	Follows, Open bool `codec:",omitempty"`
+	// Chromium says that the request's User-Agent is of that family of browsers.
+	Chromium bool `codec:",omitempty"`
 }
 
 // The limits of WatchRequest.PlayoutDelay. At zero, a browser would stop keeping audio and video in step.

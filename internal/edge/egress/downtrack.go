@@ -38,6 +38,8 @@ type DownTrack struct {
 	offset  int       // how many of its packets have been taken
 	history history
 
+	repairs *repairLog // nil until Repaired is called
+
 	audio        *audioHistory // nil on a video track, and until an audio track needs it
 	numberedFrom repair.Seq    // packets before this one carry no transport-wide number
 	redundancy   uint8         // extra copies of each audio frame
@@ -117,6 +119,9 @@ func (l *DownTrack) NamePublications() { l.named = true }
 
 // Idle reports whether the track is ready for another frame.
 func (l *DownTrack) Idle() bool { return l.sending.Frame == nil }
+
+// InHand reports whether a frame has been begun, and has yet to leave whole.
+func (l *DownTrack) InHand(f *media.Frame) bool { return l.sending.Frame == f }
 
 // Takes reports whether the viewer can decode a codec.
 func (l *DownTrack) Takes(codec media.Codec) bool {

@@ -118,6 +118,9 @@ func (r *run) count(number repair.Seq, sent *Sent) {
 			sent.Video += payload
 		}
 	}
+	if r.rtx && r.repair && l.repairs != nil {
+		l.repairs.note(r.seq, number)
+	}
 	if r.rtx {
 		l.rtx += repair.Seq(packets)
 	} else {

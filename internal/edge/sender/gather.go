@@ -40,6 +40,7 @@ func (tx *Sender) gather(now mono.Time) {
 			tx.resendQueued(now, s, tx.link.RepairAllowance(now))
 		}
 		tx.sendCopies(now, s, limit)
+		tx.sendSkips(now, s)
 		if limit > 0 && tx.sharesDelay() {
 			s.frames.LeapIfLate(now)
 		}

@@ -119,7 +119,8 @@ func (tx *Sender) reviewStart(s *stream) {
 	if s.opening.arrived {
 		return
 	}
-	if s.opening.doubtTill != 0 && tx.lacksStart(s) {
+	// Pion asks for no keyframe by itself. Once it has asked for repairs, its program is reading, so its reports are true.
+	if doubted := s.opening.doubtTill != 0 || tx.asksInVain && tx.repairs.namedSince != 0; doubted && tx.lacksStart(s) {
 		tx.resendStart(s)
 	}
 	first := s.video.Opened()

@@ -65,7 +65,7 @@ func (tx *Sender) repairUpTo(now mono.Time, s *stream, nacks []byte, limit int) 
 	for seq := range requested {
 		tx.quality.noteRequest(s, seq)
 		switch {
-		case s.resent.Within(now, seq, tx.link.UnderWay()), slices.Contains(queued, seq):
+		case s.resent.Within(now, seq, tx.link.UnderWay()), slices.Contains(queued, seq), tx.needless(now, s, seq):
 		case tx.shard.batch.Bytes() < limit:
 			tx.resend(now, s, seq)
 		default:
@@ -105,6 +105,10 @@ func (tx *Sender) resendQueued(now mono.Time, s *stream, limit int) {
 // resend gathers a repair, if it is still of use and the viewer can afford it.
 func (tx *Sender) resend(now mono.Time, s *stream, seq uint16) {
 	f, lacked := tx.repairable(now, s, seq), tx.provenLacked(now, s, seq)
+	if tx.skips(now, s, seq, f != nil && tx.repairs.budget.affords(f)) {
+		tx.sendSkips(now, s)
+		return
+	}
 	if f == nil {
 		if lacked {
 			s.noteUnrepaired(seq)
@@ -115,7 +119,7 @@ func (tx *Sender) resend(now mono.Time, s *stream, seq uint16) {
 		// Whatever is owed, each keyframe has half of its overdraft, or one bad group would cost the next ones too.
 		s.repairedKey, tx.repairs.budget = f.Position, max(tx.repairs.budget, -overdraft(f)/2)
 	}
-	for range tx.copies(f) {
+	for range tx.copies(now, f) {
 		if tx.repairs.budget.affords(f) && tx.shard.batch.Repair(&s.video, seq) {
 			s.resent.Note(now, seq)
 			sent := tx.delivery(now, s, f)
@@ -131,8 +135,8 @@ func (tx *Sender) resend(now mono.Time, s *stream, seq uint16) {
 
 // copies returns how often to send a repair. A receiver asks about ten times,
 // which at heavy loss is too few to complete most keyframes.
-func (tx *Sender) copies(f *media.Frame) int {
-	if f.Key && tx.link.Lossy() && !tx.shard.inDebt() {
+func (tx *Sender) copies(now mono.Time, f *media.Frame) int {
+	if f.Key && tx.link.Lossy() && !tx.shard.inDebt() || tx.doublesRepairs(now) {
 		return 2
 	}
 	return 1

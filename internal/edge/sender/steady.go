@@ -34,7 +34,7 @@ func (tx *Sender) Steady(now mono.Time, conn *transport.Conn) bool {
 }
 
 func (s *stream) steady(now mono.Time) bool {
-	return s.video.Idle() && len(s.asked)+len(s.protection.copies) == 0 &&
+	return s.video.Idle() && len(s.asked)+len(s.protection.copies)+len(s.skipped) == 0 &&
 		(s.suspended() || s.opening.done && s.frames.OnTarget() && s.frames.Waited(now) < steadyWithin)
 }
 

@@ -24,6 +24,7 @@ type stream struct {
 	turn        turn
 	asked       repair.Queue
 	protection  protection
+	skipped     []skip
 	drift       drift
 	frames      cache.Cursor
 	opening     opening

@@ -112,6 +112,7 @@ type packet struct {
 	timestamp uint32
 	last      bool // of its frame, by its marker
 	beginsKey bool
+	void      bool // it is an edge's empty repair, which says that no frame needs this one
 	arrived   mono.Time
 	payload   []byte
 }
@@ -263,6 +264,7 @@ func (a *Assembler) take(now mono.Time, seq repair.Seq, header *rtp.Header, payl
 	}
 	var p packet
 	p.set(now, header.Timestamp, header.Marker || a.config.Codec == media.Opus, a.format.BeginsKey(payload), payload)
+	p.void = rtx && len(payload) == 0 && !a.config.Foreign
 	a.stats.Received++
 	a.first, a.lowest = min(a.first, seq), min(a.lowest, seq)
 	if seq < a.window.End() {
@@ -288,6 +290,7 @@ func (a *Assembler) take(now mono.Time, seq repair.Seq, header *rtp.Header, payl
 	} else {
 		kept := held.Get().(*packet)
 		kept.set(now, p.timestamp, p.last, p.beginsKey, append(kept.payload[:0], payload...))
+		kept.void = p.void
 		a.window.Put(now, seq, kept)
 	}
 	if a.window.Next() < a.window.End() {

@@ -44,6 +44,9 @@ type framer struct {
 	lacked    bool // and that picture lacked its marker
 	startable bool // it has a payload at which a decoder could start
 
+	voiding bool   // the latest packet was of a frame that the edge has skipped
+	voided  uint32 // its timestamp
+
 	markers     markers
 	marks       bool      // the sender sets them
 	markerless  bool      // it sends VP8, and has never set one
@@ -60,7 +63,7 @@ type framer struct {
 // consume takes the next packet in order.
 func (a *Assembler) consume(now mono.Time, p *packet) {
 	f := &a.frames
-	if f.heardAt = p.arrived; len(p.payload) == 0 {
+	if f.heardAt = p.arrived; f.voids(p) || len(p.payload) == 0 {
 		return // padding only fills its number
 	}
 	if a.endsBefore(p) {
@@ -89,6 +92,18 @@ func (a *Assembler) consume(now mono.Time, p *packet) {
 	if p.last && a.extent() == Complete {
 		a.finish(now)
 	}
+}
+
+// voids reports whether a packet is of a frame that the edge has skipped. What has come of that frame is dropped, and the chain holds.
+func (f *framer) voids(p *packet) bool {
+	if p.void {
+		if f.frame.Timestamp == p.timestamp {
+			f.clear()
+		}
+		f.voided = p.timestamp
+	}
+	f.voiding = p.void || f.voiding && p.timestamp == f.voided
+	return f.voiding
 }
 
 // keep returns a copy of a payload that lasts until clear.

@@ -25,6 +25,8 @@ type Viewer struct {
 	Overlaps bool
 	// WantsNames is set if it has the flag sdp.Names.
 	WantsNames bool
+	// Skips is set if it has the flag sdp.Skips.
+	Skips bool
 
 	outline outline
 }
@@ -62,7 +64,7 @@ func ParseViewer(text string) (*Viewer, error) {
 		return nil, err
 	}
 	v := &Viewer{Firefox: strings.HasPrefix(d.origin, "mozilla"), Overlaps: d.session.Has(sdp.Overlap), WantsNames: d.session.Has(sdp.Names)}
-	v.Libdatachannel = strings.HasPrefix(d.origin, "rtc ")
+	v.Libdatachannel, v.Skips = strings.HasPrefix(d.origin, "rtc "), d.session.Has(sdp.Skips)
 	slots := make([]slot, len(d.sections))
 	for i, s := range d.sections {
 		formats := playable(s.formats)

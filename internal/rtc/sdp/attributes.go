@@ -31,6 +31,9 @@ func HasFlag(description, flag string) bool {
 // Names is the flag by which it asks for the names of publications as CSRCs. Other clients take any CSRC for a drain.
 const Names = "spillway-names"
 
+// Skips is the flag by which it says that it drops a frame for which it gets empty repairs, and goes on with the next.
+const Skips = "spillway-skips"
+
 // Smooth is the attribute by which it says up to what size it decodes a codec smoothly, as in "AV1 921600" for so many pixels.
 const Smooth = "spillway-smooth"
 
