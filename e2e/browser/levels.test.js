@@ -107,7 +107,7 @@ test('on a link that carries only the base level, Chromium shows true pictures w
   await moving(call, ['game'], 90);
   await call('startFingerprints');
   const since = Date.now();
-  link.program.tell('delay: 20ms, rate: 800kbit');
+  link.program.type('delay: 20ms, rate: 800kbit');
   const [shown] = await moving(call, ['game'], 75);
   const [{ keyFramesDecoded }] = (await call('status')).video;
   const gap = longestGap(shown, since).ms;
