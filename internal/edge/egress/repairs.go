@@ -2,6 +2,7 @@ package egress
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"spillway.example/spillway/internal/media/repair"
 )
@@ -47,7 +48,7 @@ func (b *Batch) Skip(l *DownTrack, wire uint16) (packets int) {
 	if f.Frame == nil || !f.Disposable || l.exact || f.first+repair.Seq(len(f.Payloads)) > l.seq {
 		return 0
 	}
-	for i := len(f.Payloads) - 1; i >= 0; i-- {
+	for i := range slices.Backward(f.Payloads) {
 		start := len(b.copies)
 		b.copies = binary.BigEndian.AppendUint16(b.copies, uint16(f.first)+uint16(i))
 		b.payloads = append(b.payloads, b.copies[start:])

@@ -191,7 +191,7 @@ func (m *modeReader) readSplit(column int, best vector) {
 
 func partContext(left, above vector) int {
 	switch zero := (vector{}); {
-	case left == above && left == zero:
+	case left == zero && above == zero:
 		return 4
 	case left == above:
 		return 3
