@@ -29,7 +29,8 @@ async function watchThroughHoles(t, cluster, call) {
   let armed;
   const port = await relayMedia(t, cluster.node('edge-1'), (pass) => {
     let [ssrc, newest, frames, place] = [0, 0, 0, 0];
-    let hole = { timestamp: -1, takes: (/** @type {number} */ _) => false };
+    /** @type {{timestamp: number, takes: (place: number) => boolean} | undefined} */
+    let hole;
     return (packet) => {
       const timestamp = packet.readUInt32BE(4);
       const original = packet.readUInt32BE(8) === (ssrc ||= packet.readUInt32BE(8));
@@ -37,7 +38,7 @@ async function watchThroughHoles(t, cluster, call) {
         [newest, place] = [timestamp, 0];
         if (frames++ % 2 === 1 && armed) [hole, armed] = [{ timestamp, takes: armed }, undefined];
       }
-      const lost = timestamp === hole.timestamp && (original ? hole.takes(place++) : packet.length > EMPTY_REPAIR_BYTES);
+      const lost = timestamp === hole?.timestamp && (original ? hole.takes(place++) : packet.length > EMPTY_REPAIR_BYTES);
       if (!lost) pass(packet);
     };
   });
