@@ -14,6 +14,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Equal packets: re-cut at the origin, pad at the edge](equal-packets.md)
 - [An edge releases only whole frames](whole-frames.md)
 - [Frames that a viewer can do without](disposable-frames.md)
+- [Filling a stated link](filling-a-stated-link.md)
+- [One order for every shortage](meeting-a-shortage.md)
 - [The last flight of an encoder's handshake](last-flight.md)
 - [When a publisher gives its origin up](publishing-again.md)
 - [What is taken from an offer](offers.md)

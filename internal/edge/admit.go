@@ -125,9 +125,6 @@ var shortages = map[signal.Limit]*signal.Refusal{
 	signal.Estimate:  signal.RefuseFull(signal.Estimate, "the edge's path is not known to carry more"),
 }
 
-// limit returns the number of seats within which a viewer must find one.
-func (e *Edge) limit(played bool) int { return signal.Load{Seats: e.seats}.Limit(played) }
-
 // roomFor returns why a viewer of some price can have no seat.
 // The client hears `full` only if connected viewers alone leave no room.
 func (e *Edge) roomFor(played bool, price overload.Rate) error {

@@ -33,6 +33,11 @@ type Config struct {
 	Bitrate  int  // of its path, in bit/s; zero if unknown
 	Packets  int  // the same, in packets a second, both ways together
 	NoDoor   bool // the node has no front door, so no crowd's requests take that path
+	// SeatBitrate is the least that a seat stands for, in bit/s. It is zero unless the seats are a default.
+	SeatBitrate int
+	// LowersWhenFull has seated viewers give up their higher layers for newcomers.
+	LowersWhenFull bool
+
 	Joins    *admission.Queue
 	Log      *slog.Logger
 	Register *audience.Register // where its viewers are counted; nil if nobody reads that
@@ -90,8 +95,9 @@ func New(config Config) *Edge {
 	e.manyStreams = config.ManyStreams
 	e.covers = cover.Shared{Backups: config.Backups, Source: &e.Source, Reach: &e.reach, Newcomers: &e.newcomers, Draining: &e.draining, RotatedWithin: config.RotatedWithin}
 	e.control.controller.Stated = overload.Stated{Bitrate: float64(config.Bitrate), Packets: float64(config.Packets), NoDoor: config.NoDoor}
+	e.control.controller.LowersWhenFull, e.control.seatBitrate = config.LowersWhenFull, float64(config.SeatBitrate)
 	e.control.senders = sender.Shared{
-		Source: &e.Source, Tariff: sender.Tariff{LeastCharge: config.Endpoint.LeastCharge()}, Stated: e.control.controller.Stated,
+		Source: &e.Source, Tariff: sender.Tariff{LeastCharge: config.Endpoint.LeastCharge(), Exact: config.Bitrate > 0}, Stated: e.control.controller.Stated,
 		JoinsWait: config.Joins.Backlogged, BookExtra: e.ledger.bookExtra,
 	}
 	e.control.init(shards)
@@ -114,7 +120,8 @@ func (e *Edge) Close() {
 
 // Load returns the edge's occupancy.
 func (e *Edge) Load() signal.Load {
-	load := signal.Load{Seats: e.seats, Viewers: e.roster.len(), Doubted: e.reach.LastChoice(mono.Now()) || e.newcomers.LastChoice(mono.Now())}
+	load := signal.Load{Viewers: e.roster.len(), Doubted: e.reach.LastChoice(mono.Now()) || e.newcomers.LastChoice(mono.Now())}
+	load.Seats = e.declaredSeats(load.Viewers)
 	decided := e.control.decided()
 	// The estimate of an edge with few viewers swings by the second, and a door would compare it with another's of a moment before.
 	// One whose path is half taken knows its room, and other edges hand viewers over by it.

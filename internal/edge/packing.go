@@ -13,10 +13,15 @@ import (
 
 // migrationLimit returns the number of seats within which a migrating session must find one.
 func (e *Edge) migrationLimit() int {
+	return max(e.limit(true), e.unloweredSeats())
+}
+
+// unloweredSeats returns the number of viewers beyond which layers are lowered for want of seats.
+func (e *Edge) unloweredSeats() int {
 	if e.packed() {
-		return affinity.GroupSize * e.limit(true)
+		return affinity.GroupSize * e.wholeSeats()
 	}
-	return e.limit(true)
+	return e.wholeSeats()
 }
 
 // roomForMigration returns why the edge can take no session of some price over.

@@ -37,7 +37,7 @@ func (e *Edge) priceOf(wanted part) (price overload.Rate) {
 	if wanted.audio {
 		price = price.Plus(e.control.senders.Tariff.Track(p.Audio(), 0))
 	}
-	return price
+	return e.control.senders.Tariff.Session(price)
 }
 
 // Needs returns the price of an offer, without parsing it.
@@ -52,7 +52,7 @@ func (e *Edge) priceWith(request signal.WatchRequest, video, audio int) (price o
 		id := media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream}
 		price = price.Plus(e.priceOf(part{id, i < video, i < audio && !wanted.Muted}))
 	}
-	return price
+	return e.control.senders.Tariff.Session(price)
 }
 
 // Left returns the highest prices that the edge would admit now, or nil if only its seats limit it.

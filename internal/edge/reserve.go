@@ -15,7 +15,7 @@ func (e *Edge) SetReserve(share float64) { e.reserve.Store(math.Float64bits(shar
 // Room returns the number of viewers at which newcomers are refused, under the tightest limit that the edge knows of.
 func (e *Edge) Room() int {
 	seated := e.roster.seated()
-	offered := max(e.Load().Seats, min(seated.Viewers, e.seats)) // a load that is closed to movers too has fewer seats than viewers
+	offered := min(max(e.Load().Seats, seated.Viewers), e.seats) // a load that is closed to movers too has fewer seats than viewers
 	room := min(offered, e.unreservedSeats(seated, average))
 	// What the processor carries is only extrapolated, until the edge nears it. A link's room follows from the first viewer's bitrate.
 	if link := e.control.decided().RoomFor(false, seated, average); seated.Viewers > 0 && (link.Limit == signal.Bitrate || link.Limit == signal.Packets) {
@@ -38,7 +38,7 @@ func (e *Edge) unreservedSeats(seated overload.Audience, price overload.Rate) in
 	if e.reserved() == 0 {
 		return math.MaxInt32
 	}
-	seats := overload.Room{Viewers: e.limit(true)}.Part(1 - e.reserved())
+	seats := overload.Room{Viewers: e.wholeSeats()}.Part(1 - e.reserved())
 	return min(seats.Viewers, e.unreservedRoom().For(seated, price).Viewers)
 }
 

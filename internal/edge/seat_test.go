@@ -49,6 +49,7 @@ func (p *quietPeer) stay(v *viewer, d, speaks time.Duration) (seated time.Durati
 
 func quietViewer(e *Edge) (*viewer, *quietPeer) {
 	e.control.senders.Source = &e.Source
+	e.control.init(1)
 	return newViewer(e, request("", "game"), testkit.Must(offer.ParseViewer(dial.NewLocal(identity).Offer([]dial.Line{h264Line})))), &quietPeer{now: mono.Start, heard: mono.Start}
 }
 

@@ -22,7 +22,11 @@ func (n *Node) askCard() error {
 
 // seatsFor returns the seats of the node's edge, if that has so many shards.
 func (n *Node) seatsFor(shards int) int {
-	return cmp.Or(n.plan.Seats, edge.DefaultSeats(shards, n.plan.Unsegmented || n.card.Unsegmented))
+	seats := edge.DefaultSeats(shards, n.plan.Unsegmented || n.card.Unsegmented)
+	if n.plan.lowersWhenFull() { // a viewer of the lowest layers costs about half as much
+		seats *= 2
+	}
+	return cmp.Or(n.plan.Seats, seats)
 }
 
 // reportCard is the card's part of the host check. An operator who has chosen the seats gets no warning, since few cards can be changed.

@@ -14,6 +14,7 @@ import (
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/edge"
 )
 
 // Config describes a node. Its tags are for the kong flag parser.
@@ -36,10 +37,11 @@ type Config struct {
 	GossipAdvertise string   `placeholder:"IP:PORT" help:"Where other nodes reach --gossip, if its port is mapped."`
 	URL             string   `help:"This front door as clients reach it, for others to name as an alternative (default: from --http and --announce)."`
 
-	Seats         int      `help:"The most newcomers that an edge admits; moved viewers may fill a quarter more (default: by cores)."`
+	Seats         int      `help:"The most newcomers that an edge admits. Viewers who fail over may fill a quarter more, and up to three times as many on lower layers (default: by cores)."`
+	WhenFull      string   `default:"refuse" enum:"lower,refuse" placeholder:"lower|refuse" help:"Whether a full edge lowers its viewers' layers to admit newcomers, or refuses those. It always lowers them for viewers who fail over."`
 	ReserveEdges  int      `placeholder:"N" help:"Refuse newcomers early enough to keep room for the viewers of the zone's N largest edges. Give every edge of the zone the same."`
-	MaxMbit       int      `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. Once the mean passes 78% of it, or 82% with --no-door, the edge lowers layers and then refuses."`
-	MaxPackets    int      `help:"The packets a second that an edge's link carries, both ways together. It is filled as for --max-mbit."`
+	MaxMbit       int      `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. The edge fills 93% of it, or less if keyframes would wait over 150 ms, and then lowers layers or refuses."`
+	MaxPackets    int      `help:"The packets a second that an edge's link carries, both ways together. The edge fills 82% of them, or 78% if it has a front door."`
 	Shards        int      `help:"Goroutines that carry media (default: one per core)."`
 	NoMigration   bool     `help:"Give this edge's sessions no backup edges, and back up no others. Viewers must then ask again when their edge fails or drains."`
 	Unsegmented   bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
@@ -96,6 +98,16 @@ func (p *plan) has(role fleet.Role) bool { return slices.Contains(p.roles, role)
 
 // statesPath reports whether the operator has said what the edge's path carries.
 func (p *plan) statesPath() bool { return p.MaxMbit > 0 || p.MaxPackets > 0 }
+
+func (p *plan) lowersWhenFull() bool { return p.WhenFull == "lower" }
+
+// seatBitrate returns the least that one of an edge's seats stands for. The operator's own stand for what the viewers ask for.
+func (p *plan) seatBitrate() int {
+	if p.Seats > 0 {
+		return 0
+	}
+	return edge.DefaultSeatBitrate
+}
 
 func (p *plan) identify() error {
 	for _, role := range []fleet.Role{fleet.Origin, fleet.Relay, fleet.Edge, fleet.Packager, fleet.Door} {

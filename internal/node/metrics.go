@@ -165,6 +165,8 @@ func (s series) edge(stats edge.Stats) {
 	s.gauge("sessions_unconnected", "Viewers in a row who never connected, if there were five or more, and the last within 5 minutes.", float64(stats.Unconnected))
 	s.gauge("seats", "The limit for newcomers.", float64(stats.Seats))
 	s.gauge("lowered_viewers", "Viewers who get less than they asked for, because the edge is short of capacity.", float64(stats.Lowered))
+	s.gauge("thinned_levels", "Temporal levels of video that all viewers go without, because the edge is short of capacity.", float64(stats.Thinning))
+	s.gauge("keyframe_wait_seconds", "How long the last viewer's copy of a usual keyframe would wait if the path were full; 0 until it has been half full.", stats.KeyframeWait.Seconds())
 	s.counter("shed_viewers_total", "Viewers sent away, because not even the lowest layers fitted.", uint64(stats.Shed))
 	s.counter("handed_over_viewers_total", "Viewers passed on to even out the load.", uint64(stats.HandedOver))
 	s.gauge("send_limit_bits_per_second", "What sending is held to, by --max-mbit or by loss on the path; 0 if nothing.", zeroIfInfinite(stats.Path.Bits))
@@ -234,6 +236,7 @@ func (s series) sender(stats origin.SenderStats) {
 	for rank, layer := range stats.Layers {
 		s := s.with("layer", strconv.Itoa(rank))
 		s.gauge("sender_bits_per_second", "A layer's bitrate.", float64(layer.Bitrate))
+		s.gauge("sender_keyframe_bytes", "The size of a layer's latest keyframe.", float64(layer.KeyframeBytes))
 		s.gauge("sender_keyframe_interval_seconds", "A layer's keyframe period.", layer.KeyframeInterval.Seconds())
 		s.counter("sender_repaired_packets_total", "Packets that the sender sent again in time.", layer.Repaired)
 		s.counter("sender_lost_packets_total", "Packets that were given up.", layer.Lost)

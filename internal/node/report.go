@@ -157,7 +157,7 @@ func (n *Node) describeSender(stats origin.SenderStats, requests uint64) status.
 		sender.RequestsReceived = requests
 	}
 	for _, layer := range stats.Layers {
-		sender.Layers = append(sender.Layers, status.Layer{Width: layer.Width, Height: layer.Height, Bitrate: layer.Bitrate})
+		sender.Layers = append(sender.Layers, status.Layer{Width: layer.Width, Height: layer.Height, Bitrate: layer.Bitrate, KeyframeBytes: layer.KeyframeBytes})
 	}
 	for _, warning := range stats.Warnings {
 		sender.Warnings = append(sender.Warnings, warning.Text)

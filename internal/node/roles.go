@@ -47,7 +47,7 @@ func (n *Node) startRoles() (err error) {
 	n.startBackups()
 	if p.has(fleet.Origin) || p.has(fleet.Edge) {
 		n.endpoint, err = transport.Listen(transport.Config{
-			Addr: p.media, Announce: p.announce, Shards: p.Shards, Unsegmented: p.Unsegmented, TrueSizes: p.MaxPackets > 0, Spool: !p.has(fleet.Edge),
+			Addr: p.media, Announce: p.announce, Shards: p.Shards, Unsegmented: p.Unsegmented, TrueSizes: p.MaxPackets > 0, PoolsSizes: p.MaxMbit > 0, Spool: !p.has(fleet.Edge),
 			Host: n.machine.Host, Log: n.log, NewID: func() string { return token.NewSessionID(n.ring) },
 		})
 		if err != nil {
@@ -95,7 +95,7 @@ func (n *Node) startRole(role fleet.Role) error {
 		config.Socket, config.Census = n.listeners.links, n.census.Store
 	}
 	if role == fleet.Edge {
-		n.edge = edge.New(n.withBackups(edge.Config{Endpoint: n.endpoint, Seats: n.seatsFor(n.endpoint.Shards()), Bitrate: p.MaxMbit * 1e6, Packets: p.MaxPackets, NoDoor: p.NoDoor, Joins: n.joins, Register: &n.register, RotatedWithin: n.ring.RetiredWithin, Log: n.log}))
+		n.edge = edge.New(n.withBackups(edge.Config{Endpoint: n.endpoint, Seats: n.seatsFor(n.endpoint.Shards()), Bitrate: p.MaxMbit * 1e6, Packets: p.MaxPackets, NoDoor: p.NoDoor, SeatBitrate: p.seatBitrate(), LowersWhenFull: p.lowersWhenFull(), Joins: n.joins, Register: &n.register, RotatedWithin: n.ring.RetiredWithin, Log: n.log}))
 		n.onClose(n.edge.Close)
 		config.Sink, config.Load, config.Watched = n.edge, n.edge.Load, n.edge.Watched
 	}

@@ -120,6 +120,7 @@ type TrackStats struct {
 	Width, Height    int
 	Bitrate          int // bit/s
 	Keyframes        uint64
+	KeyframeBytes    int // of the latest
 	KeyframeInterval time.Duration
 	assemble.Stats
 }
@@ -176,7 +177,7 @@ func (s *sender) review(now mono.Time) {
 		}
 		figures := TrackStats{
 			Name: s.nameOf(t.slot), Width: int(t.width), Height: int(t.height),
-			Bitrate: t.rate.measure(now, ratePeriod), Keyframes: t.keyframes, Stats: t.assembler.Stats(),
+			Bitrate: t.rate.measure(now, ratePeriod), Keyframes: t.keyframes, KeyframeBytes: t.keyframeSize, Stats: t.assembler.Stats(),
 		}
 		figures.Skipped += t.dropped
 		stats.Repairs += figures.Repaired

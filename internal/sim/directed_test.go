@@ -18,7 +18,6 @@ func init() {
 		"a-deep-queue-keeps-collapsing":          {pathNarrowsBehindADeepQueue, `still froze`},
 		"an-unproven-path-refuses-migrations":    {edgeDiesBesideAnUnprovenPath, `asked again`},
 		"a-paused-edge-costs-more-audio":         {edgeIsPaused, `lost audio`},
-		"one-neighbour-drops-sessions":           {edgeDiesBesideOneBusyNeighbour, `asked again`},
 		"a-cut-backup-aborts-a-migrated-session": {backupIsCutAsAnEdgeDiesInAHandshake, `no consent check was answered`},
 		"a-keyframe-follows-a-death":             {edgeDiesJustBeforeAKeyframe, `had no video`},
 		"a-sender-restarts-as-an-edge-dies":      {senderRestartsAsAnEdgeDies, `had no video`},

@@ -2,7 +2,7 @@
 
 Ids: N15 of f187c207
 
-State: partly fixed
+State: fixed
 
 **How it showed.** `scale/lost-machines` has two edges in each zone. When one with about 920 viewers lost power, the other took over 300, passed 400 on to the other zone, and dropped 220 of our own clients as
 `queued: the edge's path is booked`. They asked again, and were all seated at that same edge. Their gap was up to 2.9 s, which keeps P5 but misses the threshold of 2.5 s.
@@ -20,7 +20,7 @@ Before backups passed sessions on, 479 were dropped and the gap was 3.7 s. In na
 In the last failing seed, 69 sessions came to one second backup whose stated path could book 66. That is the ledger's rule, so the new schedule was given 13% fewer viewers.
 [On real machines](../lost-machines.md) the scenario then passed. The gap's p99 was 2.3 s, and 10% of the dead edges' viewers asked again, where 27% had.
 
-**What is left.** If no other backup has room either, sessions that fit only once layers have been lowered are still dropped. Lowering takes until the next keyframe, which is longer than our clients wait.
-`TestKnownIssues/one-neighbour-drops-sessions` has a fleet of two edges. About 20 of its 90 viewers ask again, and are then seated at the edge that dropped them.
+**The rest.** If no other backup had room either, sessions that fitted only once layers had been lowered were still dropped: about 20 of 90 in a fleet of two edges.
+Migrations may now [book the others' higher layers](../meeting-a-shortage.md). The schedule is `one-busy-neighbour`, and must pass.
 
 **Not done.** Counting the waits from each takeover would let a session pass back and forth without end between two edges whose paths are booked.

@@ -63,6 +63,9 @@ func (t *Traffic) PacketRate() int { return int(t.packetRate.Load()) }
 // Rise returns the bit/s by which Rate lags behind a sender that has just raised its bitrate, or zero.
 func (t *Traffic) Rise() int { return int(t.rise.rise.Load()) }
 
+// Drift returns the bit/s that make Rate that of the last half second, as if keyframes were spread evenly. It is noisy.
+func (t *Traffic) Drift() int { return int(t.rise.drift.Load()) }
+
 // Measure takes a frame, and its distance from the one before. That is zero for the first.
 func (t *Traffic) Measure(f *media.Frame, gap media.Position) {
 	// A pause is not a lower rate: taken for one, it would lure narrow links to the top layer.

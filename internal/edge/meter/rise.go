@@ -18,6 +18,7 @@ const (
 type riseMeter struct {
 	latest, usual decayingRate
 	rise          atomic.Int64 // bit/s
+	drift         atomic.Int64 // the same without a threshold, of either sign, and with the keyframes
 }
 
 // decayingRate holds decaying sums of bits and of seconds.
@@ -34,7 +35,9 @@ func (m *riseMeter) add(bytes int, elapsed media.Position, rate int) {
 	if elapsed <= 0 {
 		return
 	}
-	rise, least := m.latest.add(bytes, elapsed, riseMemory)-m.usual.add(bytes, elapsed, rateMemory), riseFrom
+	latest, usual := m.latest.add(bytes, elapsed, riseMemory), m.usual.add(bytes, elapsed, rateMemory)
+	m.drift.Store(int64(float64(rate) * (latest - usual) / max(usual, 1)))
+	rise, least := latest-usual, riseFrom
 	if m.rise.Load() > 0 {
 		least = riseUntil
 	}

@@ -1,12 +1,14 @@
 package overload
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -38,13 +40,7 @@ const (
 
 var limits = [...]signal.Limit{processor: signal.Processor, bits: signal.Bitrate, packets: signal.Packets}
 
-// The marks for the mean load. The rest is for keyframes, which fall due for everyone at once.
 var (
-	admitLimit     = load{0.88, 0.85, 0.85}  // newcomers are admitted, and layers given, up to here
-	downgradeLimit = load{0.95, 0.89, 0.89}  // layers are kept
-	failoverLimit  = load{0.95, 0.915, 0.89} // movers are admitted, on their lowest layers
-	shedLimit      = load{1.00, 0.96, 0.96}  // the viewers beyond this are surplus
-
 	// Newcomers get so much less of a path that has lately overflowed. A seat that was given on a lucky probe cannot be taken back.
 	wariness = load{bits: 0.09, packets: 0.09}
 
@@ -85,19 +81,51 @@ type Viewer struct {
 	Surcharge float64
 	// Rise comes on top of Demand when the sender's bitrate has just risen. That may be a passing burst,
 	// so it costs layers, which come back, and never a seat.
-	Rise    [Bottom + 1]Rate
-	Sending Rate // the layers that it is on, which change only at a keyframe, and its catching up
-	Timed   bool // it reports when its packets arrive
+	Rise [Bottom + 1]Rate
+	// Swell is the part of its lowest layers' Demand that has come on top of their usual rate. Drift makes their rate of this moment of it.
+	Swell, Drift Rate
+	Sending      Rate // the layers that it is on, which change only at a keyframe, and its catching up
+	// Flow is what those layers take at this moment, by how far they are thinned. If it is zero, Sending stands for it.
+	Flow  [cache.DropMiddle + 1]Rate
+	Timed bool // it reports when its packets arrive
 	// Troubled is when its packets last met a queue, were lost, or drew no feedback in time. It is zero if they never have.
 	Troubled mono.Time
 
 	Steps   int  // how many layers it goes without; the last decision's, on the way in
 	Surplus bool // it is served only while its shard is on time
 	Shed    bool // it is to be sent away
+
+	yields   bool // it gives its higher layers up for newcomers, however long it has watched
+	standing standing
+}
+
+// standing orders the claims to higher layers. Viewers of one standing are lowered alike.
+type standing uint8
+
+const (
+	earlier  standing = iota // it has failed over, or had settled while nobody was lowered
+	later                    // it has settled since
+	newcomer                 // it has yet to
+)
+
+// rank gives each viewer its standing. Nobody was lowered at wholeAt.
+func rank(now, wholeAt mono.Time, viewers []Viewer, allYield bool) {
+	for i := range viewers {
+		v := &viewers[i]
+		switch v.yields = allYield; {
+		case v.settled(wholeAt):
+			v.standing = earlier
+		case v.settled(now):
+			v.standing = later
+		default:
+			v.standing = newcomer
+		}
+	}
 }
 
 // prices turn a viewer's traffic into load.
 type prices struct {
+	marks
 	seat        load
 	bit, packet load
 	senders     float64 // the processor time that is not the viewers'
@@ -105,27 +133,31 @@ type prices struct {
 
 func (p *prices) of(r Rate) load { return p.seat.plus(r.Bits, p.bit).plus(r.Packets, p.packet) }
 
+func (p *prices) ofTraffic(r Rate) load { return load{}.plus(r.Bits, p.bit).plus(r.Packets, p.packet) }
+
 func (p *prices) overhead(extra Rate) load {
 	return load{processor: p.senders, bits: min(extra.Bits*p.bit[bits], 0.6), packets: min(extra.Packets*p.packet[packets], 0.6)}
 }
 
 // totals are the loads of all viewers together.
 type totals struct {
-	viewers           int
-	prices            prices
-	lowest, wanted    load
-	rise              load // of the lowest layers
-	allotted, sending Rate
-	promised          load    // what newcomers may not take
-	crowd             float64 // the processor time of the crowd's lowest layers
-	unpriced          float64 // the processor time that is forecast for moved viewers who came less than pricedAfter ago
-	recent            int     // viewers who came less than settledAfter ago
-	recentMovers      int     // those of them who came from another edge
-	arrivals          int     // newcomers, in the last group
-	arriving          load    // their lowest layers
-	moving            load    // those of the viewers who moved here in the last group
-	natives           int     // viewers who came as newcomers, at any time
-	connecting        int     // viewers whose handshake or migration is under way
+	viewers                int
+	prices                 prices
+	lowest, wanted         load
+	rise, swell, drift     load // of the lowest layers
+	flow                   [cache.DropMiddle + 1]load
+	allotted, sending      Rate
+	lowestBits, wantedBits float64
+	promised               load    // what newcomers may not take
+	crowd                  float64 // the processor time of the crowd's lowest layers
+	unpriced               float64 // the processor time that is forecast for moved viewers who came less than pricedAfter ago
+	recent                 int     // viewers who came less than settledAfter ago
+	recentMovers           int     // those of them who came from another edge
+	arrivals               int     // newcomers, in the last group
+	arriving               load    // their lowest layers
+	moving                 load    // those of the viewers who moved here in the last group
+	natives                int     // viewers who came as newcomers, at any time
+	connecting             int     // viewers whose handshake or migration is under way
 }
 
 // total adds the viewers up. Those who had not settled at wholeAt, when nobody was last lowered, are the crowd.
@@ -137,6 +169,11 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		t.lowest, t.wanted = t.lowest.plus(1, lowest), t.wanted.plus(1, wanted)
 		t.rise = t.rise.plus(1, p.of(v.peak(Bottom))).plus(-1, lowest)
 		t.allotted, t.sending = t.allotted.Plus(v.peak(v.Steps)), t.sending.Plus(v.Sending)
+		t.swell, t.drift = t.swell.plus(1, p.ofTraffic(v.Swell)), t.drift.plus(1, p.ofTraffic(v.Drift))
+		t.lowestBits, t.wantedBits = t.lowestBits+v.Demand[Bottom].Bits, t.wantedBits+v.Demand[0].Bits
+		for level, flow := range v.Flow {
+			t.flow[level] = t.flow[level].plus(1, p.of(cmp.Or(flow, v.Sending)))
+		}
 		if now.Sub(v.Since) < settledAfter {
 			if t.recent++; v.Moved {
 				t.recentMovers++
@@ -155,7 +192,7 @@ func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
 		}
 		promised := wanted
 		if !v.settled(now) {
-			if promised = lowest; now.Sub(v.Since) < group {
+			if promised = lowest; now.Sub(v.Since) < group && (!v.Moved || v.Fresh) {
 				t.arrivals, t.arriving = t.arrivals+1, t.arriving.plus(1, lowest)
 			}
 		}
@@ -199,34 +236,65 @@ func (v *Viewer) Movable(now mono.Time) bool {
 func (v *Viewer) peak(steps int) Rate { return v.Demand[steps].Plus(v.Rise[steps]) }
 
 func (v *Viewer) settled(now mono.Time) bool {
-	return v.Moved && !v.Fresh || now.Sub(v.Since) >= settledAfter
+	return !v.yields && (v.Moved && !v.Fresh || now.Sub(v.Since) >= settledAfter)
 }
 
 // IsFresh reports whether a viewer who has watched for so long is still a newcomer.
 func IsFresh(watched time.Duration) bool { return watched < settledAfter }
 
-// allocate gives everyone the lowest layers, and what is left to the oldest first.
+// budget is what there is for higher layers.
+type budget struct {
+	used     load    // by the lowest layers, and all else that comes first
+	reserved load    // for the newcomers who will have come by the next keyframe
+	raiseTo  load    // the mark for a layer that a viewer does not have yet
+	seatBits float64 // the bit/s that the edge's seats stand for, beyond the lowest layers
+}
+
+// allocate gives everyone the lowest layers. It then raises the viewers of each standing by one layer at a time, the oldest first.
+// Had holds their steps so far.
 //
 // It goes by demand and never by the last allocation, so waiting for a keyframe deepens no cut. Such a wait also makes
-// a cut come late, so unsettled viewers get nothing of what is reserved for those who will have come by then.
-func (p *prices) allocate(now mono.Time, viewers []Viewer, used, reserved, raiseTo load) {
+// a cut come late, so newcomers get nothing of what is reserved.
+func (p *prices) allocate(viewers []Viewer, had []int, b budget) {
 	for i := range viewers {
-		v := &viewers[i]
-		lowest, had, taken := p.of(v.peak(Bottom)), v.Steps, used
-		if !v.settled(now) {
-			taken = used.plus(1, reserved)
+		viewers[i].Steps = Bottom
+	}
+	for standing := earlier; standing <= newcomer; standing++ {
+		if standing == newcomer {
+			b.used = b.used.plus(1, b.reserved)
 		}
-		for v.Steps = 0; v.Steps < Bottom; v.Steps++ {
-			more, mark := p.of(v.peak(v.Steps)).plus(-1, lowest), downgradeLimit
-			if v.Steps < had {
-				mark = raiseTo
-			}
-			if taken.fits(more, mark) {
-				used = used.plus(1, more)
-				break
+		for steps := Bottom - 1; steps >= 0; steps-- {
+			for i := range viewers {
+				if v := &viewers[i]; v.standing == standing {
+					p.raise(v, steps, had[i], &b)
+				}
 			}
 		}
 	}
+}
+
+// raise takes a viewer up to so many steps, if they fit.
+func (p *prices) raise(v *Viewer, steps, had int, b *budget) {
+	more, moreBits, mark := p.ofTraffic(v.peak(steps).minus(v.peak(v.Steps))), v.Demand[steps].Bits-v.Demand[v.Steps].Bits, p.downgrade()
+	if steps < had {
+		mark = b.raiseTo
+	}
+	if b.used.fits(more, mark) && moreBits <= b.seatBits {
+		v.Steps, b.used, b.seatBits = steps, b.used.plus(1, more), b.seatBits-moreBits
+	}
+}
+
+// seatRoom returns how many viewers on their lowest layers take what one seat stands for, and the bit/s that the seats leave for higher layers.
+func (t *totals) seatRoom(s *Sample) (viewersPerSeat, spareBits float64) {
+	if t.lowestBits == 0 {
+		return 1, math.Inf(1)
+	}
+	seat := max(t.wantedBits/float64(t.viewers), s.SeatBitrate)
+	viewersPerSeat = max(seat*float64(t.viewers)/t.lowestBits, 1)
+	if s.WholeSeats == 0 || t.viewers <= s.WholeSeats {
+		return viewersPerSeat, math.Inf(1)
+	}
+	return viewersPerSeat, max(seat*float64(s.WholeSeats)-t.lowestBits, 0)
 }
 
 // countLowered returns how many get less than they asked for.
@@ -241,21 +309,12 @@ func countLowered(viewers []Viewer) (lowered int) {
 
 // raiseMark returns the load up to which layers are raised. Once viewers have been low for long, the price of their
 // higher layers is a guess. Those then get half of the processor time that is spare, and more when that has been measured.
-func raiseMark(sending load, lowFor time.Duration) load {
-	mark := admitLimit
+func (m marks) raiseMark(sending load, lowFor time.Duration) load {
+	mark := m.admit()
 	if lowFor >= settledAfter {
 		mark[processor] = min(admitLimit[processor], (admitLimit[processor]+sending[processor])/2+leastRaise)
 	}
 	return mark
-}
-
-// markSurplus finds the newest viewers, whose present layers do not fit under a mark. Holding those back saves work at once.
-func (p *prices) markSurplus(viewers []Viewer, mark load) {
-	var sending load
-	for i := range viewers {
-		present := p.of(viewers[i].Sending)
-		viewers[i].Surplus, sending = !sending.fits(present, mark), sending.plus(1, present)
-	}
 }
 
 // joins returns how many a second the path has room for, beside what is being sent.
@@ -263,7 +322,7 @@ func (p *prices) markSurplus(viewers []Viewer, mark load) {
 func (p *prices) joins(sending load) float64 {
 	each, joins := p.of(joinTraffic).plus(-1, p.seat), math.Inf(1)
 	for _, r := range []int{bits, packets} {
-		joins = min(joins, max((shedLimit[r]-sending[r])/2, leastForJoins[r])/each[r])
+		joins = min(joins, max((p.shed()[r]-sending[r])/2, leastForJoins[r])/each[r])
 	}
 	return math.Ceil(joins)
 }
@@ -271,9 +330,9 @@ func (p *prices) joins(sending load) float64 {
 // moversRoom returns the room for viewers who fail over, beside the load of the lowest layers. The moves' own checks and calls
 // raise that load for some seconds. They do not take away the share that was kept in reserve, as long as nobody would be shed.
 func (t *totals) moversRoom(lowest load, reserve float64) Room {
-	most := t.room(lowest, failoverLimit).most
+	most := t.room(lowest, t.prices.failover()).most
 	if reserve > 0 {
-		kept, unshed := t.loadOf(int(math.Ceil(float64(t.natives)/(1-reserve)))), t.room(lowest, shedLimit).most
+		kept, unshed := t.loadOf(int(math.Ceil(float64(t.natives)/(1-reserve)))), t.room(lowest, t.prices.shed()).most
 		for r := range most {
 			most[r] = max(most[r], min(kept[r], unshed[r]))
 		}

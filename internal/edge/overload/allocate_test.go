@@ -1,8 +1,8 @@
 package overload
 
 import (
+	"math"
 	"testing"
-	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 )
@@ -18,7 +18,11 @@ func TestLayersAreRaisedIntoHalfOfTheSpareTimeUntilTheyAreSent(t *testing.T) {
 	for group, want := range []float64{0.66, 0.79, 0.854, 0.88} {
 		lowered := 0
 		for range 20 {
-			p.allocate(mono.Start.Add(time.Minute), viewers, lowest, load{}, raiseMark(sending, settledAfter))
+			var had []int
+			for _, v := range viewers {
+				had = append(had, v.Steps)
+			}
+			p.allocate(viewers, had, budget{used: lowest, raiseTo: p.raiseMark(sending, settledAfter), seatBits: math.Inf(1)})
 			lowered = countLowered(viewers)
 		}
 		sending[processor] = 0.4 + 0.002*float64(len(viewers)-lowered)

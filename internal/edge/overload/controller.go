@@ -6,6 +6,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/pressure"
+	"spillway.example/spillway/internal/edge/cache"
 )
 
 const (
@@ -27,18 +28,21 @@ const (
 type Sample struct {
 	Span     time.Duration
 	Shards   []Shard
-	Ticks    int     // in which a viewer was served
-	Sent     Rate    // in all; the packets are those of both directions
-	Received int     // packets, from viewers
-	Requests Rate    // what the node has exchanged by HTTP, both ways
-	Feed     Rate    // what its link to a parent takes each second, on average
-	Offers   float64 // a second, lately
+	Queued   time.Duration // the longest that a tick has waited for the path
+	Ticks    int           // in which a viewer was served
+	Sent     Rate          // in all; the packets are those of both directions
+	Received int           // packets, from viewers
+	Requests Rate          // what the node has exchanged by HTTP, both ways
+	Feed     Rate          // what its link to a parent takes each second, on average
+	Offers   float64       // a second, lately
 	Feedback []*Feedback
 	Viewers  []Viewer // oldest first
 
-	FreeSeats int
-	Reserve   float64 // the share of its room that is kept for viewers who fail over
-	Elsewhere int     // how many more viewers other edges have room for
+	FreeSeats   int
+	WholeSeats  int     // the viewers beyond which layers are lowered for want of seats; zero if there is no such limit
+	SeatBitrate float64 // that a seat stands for at least
+	Reserve     float64 // the share of its room that is kept for viewers who fail over
+	Elsewhere   int     // how many more viewers other edges have room for
 }
 
 func (s *Sample) rate() Rate { return s.Sent.Times(1 / s.Span.Seconds()) }
@@ -74,8 +78,14 @@ type Decision struct {
 	// will end that at the next keyframes. Until then all viewers share the delay, and none gives up a frame.
 	Recovering bool
 
-	// Bursting says the same of a path that is late only because a sender's bitrate has just risen, with no lower layer to fall to.
+	// PathRecovering says the same of the path.
+	PathRecovering bool
+	// Bursting says that not even the lowest layers fit, but only because a sender's bitrate has just risen. All viewers share that delay too.
 	Bursting bool
+
+	Thinning       cache.Thinning // of every viewer's video
+	ViewersPerSeat float64        // on their lowest layers; one or more
+	KeyframeWait   time.Duration  // for the last viewer's copy on a full path; zero until the path has been half full
 
 	HandOver int // viewers to pass on to edges with room
 	Evacuate int // viewers to pass on at once if their backups have room, the newest first, because they would soon be shed
@@ -84,17 +94,22 @@ type Decision struct {
 	rush rushRoom
 }
 
-// Controller decides who is served how. It answers pressure in turn with fewer sends, lower layers, refusal and shedding.
+// Controller decides who is served how. shortage.go has the order of its responses.
 type Controller struct {
 	Stated
+	// LowersWhenFull has all viewers give up their higher layers for newcomers, who are otherwise refused.
+	LowersWhenFull bool
 
+	queue        queue
+	burst        burst
 	costs        costs
 	path         path
 	tick         time.Duration
-	savingSends  bool    // the processor is busy enough for that
-	received     float64 // packets a second from each viewer, as a slow mean
-	receivedFrom float64 // the viewers behind that mean, as a mean of the same kind
-	extra        Rate    // a second, beyond what the viewers are reckoned to take
+	savingSends  bool      // the processor is busy enough for that
+	received     float64   // packets a second from each viewer, as a slow mean
+	receivedFrom float64   // the viewers behind that mean, as a mean of the same kind
+	extra        Rate      // a second, beyond what the viewers are reckoned to take
+	beyond       groupMean // the same in each sample
 
 	behindAt mono.Time     // when it was last late
 	fairAt   mono.Time     // when the processor last had room for newcomers, or was measured to be full
@@ -110,12 +125,15 @@ type Controller struct {
 
 // Idle returns the decision before the first sample.
 func (c *Controller) Idle(shards int) Decision {
-	p := c.pathPrices(c.capacity(Rate{}))
-	return Decision{Tick: shortestTick, Newcomers: unlimited, Movers: unlimited, MoversPath: forMovers(c.capacity(Rate{})), Spare: unstated, Joins: c.joins(&p, load{}, shards)}
+	path := c.capacity(Rate{})
+	p := c.prices(path, path)
+	return Decision{
+		Tick: shortestTick, Newcomers: unlimited, Movers: unlimited, MoversPath: p.forMovers(path), Spare: unstated, Joins: c.joins(&p, load{}, shards), ViewersPerSeat: 1,
+	}
 }
 
-func forMovers(path Rate) Rate {
-	return Rate{path.Bits * failoverLimit[bits], path.Packets * failoverLimit[packets]}
+func (m marks) forMovers(path Rate) Rate {
+	return Rate{path.Bits * m.failover()[bits], path.Packets * m.failover()[packets]}
 }
 
 // Step takes the next sample.
@@ -129,16 +147,17 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	if c.path.enforced() {
 		capacity = capacity.atMost(c.path.capacity())
 	}
-	p := c.prices(capacity)
-	d.MoversPath, d.Heard = forMovers(capacity), c.received
+	p := c.prices(capacity, c.capacity(s.Feed))
+	c.queue.measure(s, capacity)
+	d.MoversPath, d.Heard, d.KeyframeWait = p.forMovers(capacity), c.received, c.queue.usualPeak()
+	rank(now, c.wholeAt, s.Viewers, c.LowersWhenFull)
 	viewers, t := len(s.Viewers), p.total(now, c.wholeAt, s.Viewers)
 
-	spareBits := t.wanted[bits] < admitLimit[bits]
-	d.PathShort, d.ProcessorBusy = !spareBits || t.wanted[packets] >= admitLimit[packets], t.wanted[processor]
+	d.PathShort, d.ProcessorBusy = t.wanted[bits] >= p.admit()[bits] || t.wanted[packets] >= admitLimit[packets], t.wanted[processor]
 	d.PathBusy = max(t.wanted[bits], t.wanted[packets])
 	c.tick = tickFor(viewers/len(s.Shards), d.ProcessorBusy)
 	c.savingSends = d.ProcessorBusy >= padFrom || c.savingSends && d.ProcessorBusy >= padUntil
-	d.Tick, d.Pad = c.tick, c.savingSends && spareBits
+	d.Tick, d.Pad = c.tick, c.savingSends && p.fitsPadding(t.wanted)
 
 	heard := Rate{Packets: c.received * float64(viewers)}
 	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard), handshake.Times(float64(t.connecting)))
@@ -156,10 +175,12 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	}
 	overhead := p.overhead(extra)
 	lowest, sending := t.lowest.plus(1, overhead), p.of(t.sending).plus(float64(viewers-1), p.seat).plus(1, overhead)
-	t.promised = t.promised.plus(1, overhead)
+	d.Bursting = c.burst.measure(min(s.Span, group), &t, lowest)
+	t.promised = t.promised.plus(1, overhead).plus(1, c.burst.ahead)
+	d.Thinning = t.thinning([...]time.Duration{processor: c.costs.latest, bits: s.Queued, packets: s.Queued}, d.KeyframeWait, overhead)
 	t.discountForecast(c.costs.busy, lowest[processor])
 	mark := c.newcomersMark(now, &t, sending)
-	d.Newcomers, d.Movers, d.rush = c.newcomersRoom(&t, viewers, mark), t.moversRoom(lowest, s.Reserve), c.rushRoom(now, s, &t, lowest, mark)
+	d.Newcomers, d.Movers, d.rush = c.newcomersRoom(&t, viewers, mark), t.moversRoom(lowest.plus(1, c.burst.ahead), s.Reserve), c.rushRoom(now, s, &t, lowest, mark)
 	if d.rush.coming > 0 && viewers >= d.rush.newcomers.Viewers && s.Offers >= leastOffers && !late && c.path.clear() && now.Sub(c.pausedAt) >= pauseEvery {
 		d.Pause, c.pausedAt = pauseFor, now
 	}
@@ -185,15 +206,21 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	if c.path.fellBelowItsLoad() {
 		used = used.plus(c.path.pacer.trust(), narrowedMargin)
 	}
-	p.allocate(now, s.Viewers, used, reserved, raiseMark(sending, now.Sub(c.wholeAt)))
+	layers := budget{used: used, reserved: reserved, raiseTo: p.raiseMark(sending, now.Sub(c.wholeAt))}
+	d.ViewersPerSeat, layers.seatBits = t.seatRoom(s)
+	p.allocate(s.Viewers, c.had, layers)
 	d.Spare = c.spare(s, extra)
 	d.Lowered = countLowered(s.Viewers)
 	d.Recovering = c.costs.recovers(sending[processor], lowest[processor]) && t.mayShareDelay(viewers)
-	d.Bursting = late && t.rise[bits] > 0 && lowest[bits] < admitLimit[bits] && t.wanted[bits] < near*t.lowest[bits]
-	p.markSurplus(s.Viewers, c.surplusMark(&d).plus(-1, overhead))
+	d.PathRecovering = t.pathRecovers(lowest, overhead) && t.mayShareDelay(viewers)
+	p.markSurplus(s.Viewers, c.surplusMark(&d, p.shed()).plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))
 	c.nameEstimates(&d, c.capacity(s.Feed))
-	d.Shed, d.HandOver = c.shed(now, s, lowest, &t), c.evenOut(now, s, &t, d.Lowered)
+	if d.HandOver = c.evenOut(now, s, &t, d.Lowered); d.Bursting {
+		c.unfit = 0
+	} else {
+		d.Shed = c.shed(now, s, lowest, &t)
+	}
 	if lowest[processor] > shedLimit[processor] && c.unfit >= evacuateAfter && c.costs.late() {
 		d.Evacuate = p.evacuees(s.Viewers, lowest[processor])
 	}
@@ -203,7 +230,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 // newcomersMark returns how much may be promised. Headroom is kept only as far as all that is wanted does not fit.
 // If the prices have kept the door shut for a group and no shard was full in that time, newcomers get the time that lies idle.
 func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load {
-	mark := admitLimit
+	mark := t.prices.admit()
 	mark[processor] -= min(headroom*t.crowd, max(t.wanted[processor]-shedLimit[processor], 0))
 	if t.promised[processor] < mark[processor]-leastRaise || c.costs.busy >= fullBusy {
 		c.fairAt = now
@@ -251,8 +278,12 @@ func (c *Controller) roomInAStall(t *totals, viewers int, mark load) float64 {
 	return min(t.room(t.promised, mark).most[processor], admitLimit[processor], grown[processor])
 }
 
-func (c *Controller) prices(path Rate) prices {
+// prices returns those of a path, which is the stated one unless the edge has found that it carries less.
+func (c *Controller) prices(path, stated Rate) prices {
 	p := c.pathPrices(path)
+	if path.Bits >= stated.Bits {
+		p.marks = c.statedMarks()
+	}
 	p.seat[processor], p.bit[processor], p.senders = c.costs.prices()
 	return p
 }
@@ -302,7 +333,11 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 // Viewers who lose packets or hear nothing make far more of those. What connecting viewers have booked passes, and does not add to it.
 func (c *Controller) measureExtra(s *Sample, expected, booked Rate) {
 	if !s.stalled() { // over more than a group, or it would swing with the keyframes, and the layers with it
-		change := s.rate().minus(expected).minus(c.extra)
+		beyond := s.rate().minus(expected)
+		if c.beyond.add(load{bits: beyond.Bits}); c.Bitrate > 0 { // its marks lie closer together than even that swing
+			beyond.Bits = c.beyond.mean()[bits]
+		}
+		change := beyond.minus(c.extra)
 		if c.Trusted() {
 			change = change.minus(booked).atLeast(change.atMost(Rate{}))
 		}

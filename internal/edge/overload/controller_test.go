@@ -76,8 +76,8 @@ func TestASlowerCoreLowersAboutAsFewAsItMustAndOnlyWhileItMust(t *testing.T) {
 	m.core = 0.7
 	m.run(15 * time.Second)
 	// A lowered viewer costs 0.6 of a whole one, so 250 must be.
-	if _, busy := m.run(10 * time.Second); m.Lowered < 250 || m.Lowered > 480 || busy > 0.97 || m.shed > 0 {
-		t.Errorf("%d are lowered and %d shed, and the core is %.0f%% busy", m.Lowered, m.shed, 100*busy)
+	if _, busy := m.run(10 * time.Second); m.loweredFully() < 250 || m.loweredFully() > 480 || busy > 0.97 || m.shed > 0 {
+		t.Errorf("%d are lowered and %d shed, and the core is %.0f%% busy", m.loweredFully(), m.shed, 100*busy)
 	}
 	m.core = 1
 	if m.run(8 * time.Second); m.Lowered > 0 {
@@ -151,10 +151,19 @@ func TestAProcessThatStoodStillChangesNothing(t *testing.T) {
 	})
 }
 
-// stated returns a model whose path is known to carry 500 viewers on their lowest layer, or 100 on their top one.
+// loweredFully returns how many viewers would have to be on their lowest layer, to save as much as all the lowered ones do.
+func (m *model) loweredFully() int {
+	saved := 0.0
+	for _, v := range m.viewers {
+		saved += (v.Demand[0].Bits - v.Demand[v.Steps].Bits) / (v.Demand[0].Bits - v.Demand[Bottom].Bits)
+	}
+	return int(saved)
+}
+
+// stated returns a model whose path is known to carry 442 viewers on their lowest layer, or 88 on their top one.
 func stated() *model {
 	m := newModel(1)
-	m.Bitrate, m.capacity.Bits = 200e6, 200e6
+	m.Bitrate, m.capacity.Bits = 177e6, 177e6
 	return m
 }
 
@@ -261,8 +270,8 @@ func TestASettledAudienceSharesTheDelayOfACoreThatLosesAThird(t *testing.T) {
 		}
 	})
 	// A lowered viewer costs 0.6 of a whole one, so 460 must be in the end.
-	if m.Lowered < 400 {
-		t.Errorf("only %d are lowered in time for the next keyframe", m.Lowered)
+	if m.loweredFully() < 400 {
+		t.Errorf("only %d are lowered in time for the next keyframe", m.loweredFully())
 	}
 	m.core = 2
 	if m.run(10 * time.Second); m.Recovering || m.shed > 0 {

@@ -1,8 +1,11 @@
 package overload
 
 import (
+	"cmp"
 	"math"
 	"time"
+
+	"spillway.example/spillway/internal/edge/cache"
 )
 
 // The ledger of a stated path holds what is being sent or is about to be. A seat says that a viewer will fit once others have
@@ -11,8 +14,7 @@ import (
 const (
 	// catchUpTimes is how many times its rate a newcomer takes until it has caught up with live.
 	catchUpTimes = 3
-	// moverOverdraft is how far viewers who are failing over may book beyond the path. The layers that are lowered for them
-	// end it within a group, so it delays everyone by a twentieth of a group at most.
+	// moverOverdraft is how far viewers who are failing over may book beyond the path, whatever the others' layers.
 	moverOverdraft = 0.05
 )
 
@@ -87,21 +89,33 @@ func (p *prices) book(viewers []Viewer, had []int, booked load, path Rate) Spare
 		if v := &viewers[i]; allotted < v.Steps {
 			raised := *v
 			raised.Steps = allotted
-			if more := p.of(raised.Booking()).plus(-1, p.of(v.Booking())); booked.fits(more, shedLimit) {
+			if more := p.of(raised.Booking()).plus(-1, p.of(v.Booking())); booked.fits(more, p.shed()) {
 				v.Steps, booked = allotted, booked.plus(1, more)
 			}
 		}
 	}
-	spare := func(beyond float64) Rate {
+	spare := func(mark load) Rate {
 		share := func(r int, whole float64) float64 {
 			if math.IsInf(whole, 1) {
 				return whole
 			}
-			return (shedLimit[r] + beyond - booked[r]) * whole
+			return (mark[r] - booked[r]) * whole
 		}
 		return Rate{share(bits, path.Bits), share(packets, path.Packets)}
 	}
-	return Spare{Newcomers: spare(0), Movers: spare(moverOverdraft), Migrations: spare(moverOverdraft)}
+	movers := spare(p.shed().plus(moverOverdraft, load{bits: 1, packets: 1})).Plus(lendable(viewers, path))
+	return Spare{Newcomers: spare(p.shed()), Movers: movers, Migrations: movers}
+}
+
+// lendable returns what viewers who are failing over may book of the others' higher layers. Those are lowered at the keyframe
+// that the movers begin with, or else at the next. So it is no more than all can share the delay of for a group.
+func lendable(viewers []Viewer, path Rate) (higher Rate) {
+	for i := range viewers {
+		if v := &viewers[i]; v.Playing && !v.Migrating {
+			higher = higher.Plus(cmp.Or(v.Flow[cache.KeepAll], v.Sending).minus(v.peak(Bottom)).atLeast(Rate{}))
+		}
+	}
+	return higher.atMost(path.Times(sharedLoad - 1 - 2*moverOverdraft))
 }
 
 // spare books the viewers and some extra traffic, and returns what is left.
@@ -109,6 +123,7 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 	spare := unstated
 	if c.known() {
 		stated := c.pathPrices(c.capacity(s.Feed))
+		stated.marks = c.statedMarks()
 		spare = stated.book(s.Viewers, c.had, stated.overhead(extra), c.capacity(s.Feed))
 	}
 	if c.Trusted() && !c.path.enforced() {
@@ -123,6 +138,9 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 		proven = proven.atLeast(leastPath).atLeast(Rate{c.Bitrate, c.Packets})
 	}
 	spare.MigrationGap = migrationGap(proven.atMost(c.rate()))
+	if c.known() && !c.path.enforced() {
+		proven = proven.Plus(lendable(s.Viewers, Rate{c.Bitrate, c.Packets}))
+	}
 	proven = proven.minus(extra.atLeast(Rate{})).minus(Rate{Packets: c.received * float64(len(s.Viewers))})
 	for i := range s.Viewers {
 		proven = proven.minus(s.Viewers[i].Booking())
@@ -133,22 +151,6 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 	}
 	spare.Migrations = spare.Migrations.atMost(proven)
 	return spare
-}
-
-// surplusMark returns the load beyond which the newest viewers wait while the edge is late.
-// Those whom the ledger has let in must not: what it overdraws ends within a group by itself, unless a front door adds to it.
-func (c *Controller) surplusMark(d *Decision) load {
-	mark := shedLimit
-	if c.Trusted() && !c.path.enforced() {
-		mark = mark.plus(3*moverOverdraft, load{bits: 1, packets: 1})
-	}
-	if d.Bursting {
-		mark[bits], mark[packets] = math.Inf(1), math.Inf(1)
-	}
-	if d.Recovering {
-		mark[processor] = math.Inf(1)
-	}
-	return mark
 }
 
 func migrationGap(path Rate) time.Duration {

@@ -14,7 +14,7 @@ func TestACoreThatLosesAThirdLowersEnoughViewersForTheNextKeyframe(t *testing.T)
 	}
 	m := newModel(1).carrying(1000).seat(850)
 	m.core = 2.0 / 3
-	if m.run(1500 * time.Millisecond); m.Lowered < 460 {
-		t.Errorf("only %d are lowered in time for the next keyframe", m.Lowered)
+	if m.run(1500 * time.Millisecond); m.loweredFully() < 460 {
+		t.Errorf("only %d are lowered in time for the next keyframe", m.loweredFully())
 	}
 }

@@ -36,6 +36,7 @@ type Shard struct {
 type costs struct {
 	shards []shardTime
 
+	latest      time.Duration // the lag of the worst shard that had no rest, in the last sample
 	pressed     bool          // a shard that had no rest was falling behind in the last sample
 	relief      time.Duration // what is left of a group since one last was
 	lateSamples int           // in a row, in which such a shard was late
@@ -84,7 +85,8 @@ func (c *costs) measure(s *Sample, seats float64, behind bool) {
 			lag = max(lag, shard.Lag.Seconds())
 		}
 	}
-	c.pressed = lag > pressure.LateLag.Seconds()/2
+	c.latest = time.Duration(lag * float64(time.Second))
+	c.pressed = c.latest > pressure.LateLag/2
 	if c.relief -= s.Span; c.pressed {
 		c.relief = group
 	}

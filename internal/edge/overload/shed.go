@@ -12,7 +12,7 @@ import (
 func (c *Controller) shed(now mono.Time, s *Sample, lowest load, t *totals) int {
 	excess := 0.0
 	for r := range lowest {
-		excess = max(excess, lowest[r]/shedLimit[r])
+		excess = max(excess, lowest[r]/t.prices.shed()[r])
 	}
 	late := now.Sub(c.behindAt) < group/2
 	if now.Sub(c.relievedAt) < group { // the prices and the lateness from before then say nothing of those who are left
@@ -27,15 +27,22 @@ func (c *Controller) shed(now mono.Time, s *Sample, lowest load, t *totals) int 
 		return 0
 	}
 	c.unfit = 0
-	order, taken, mark := shedOrder(now, s.Viewers), t.lowest.plus(1, load{processor: t.prices.senders}), shedLimit.plus(-shedMargin, shedLimit)
+	order, taken, mark := shedOrder(now, s.Viewers), t.lowest.plus(1, load{processor: t.prices.senders}), load{}.plus(1-shedMargin, t.prices.shed())
 	// Those who fitted before the latest came are given another round, in which the limit may rise again.
 	// Nor do they pay for the repairs and checks that an overflow brings.
 	if t.recent > 0 {
-		mark[bits], mark[packets] = admitLimit[bits], admitLimit[packets] // with less to spare, a path takes many seconds to make up for the overflow
+		mark[bits], mark[packets] = t.prices.admit()[bits], admitLimit[packets] // with less to spare, a path takes many seconds to make up for the overflow
 		order, taken = order[:t.recent], lowest
 	}
 	if lowest[processor] > shedLimit[processor] { // a late shard's prices overshoot, so the rest wait for the next measurement
 		order, c.relievedAt = order[:min(len(order), (t.viewers+1)/2)], now
+	}
+	if c.burst.lasting >= longestBurst { // the demand by which they are counted has yet to follow the rise
+		for r, ahead := range c.burst.ahead {
+			if ahead > 0 {
+				mark[r] *= lowest[r] / (lowest[r] + ahead)
+			}
+		}
 	}
 	leaving := t.prices.beyond(s.Viewers, order, taken, mark)
 	for _, i := range leaving {

@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// doorShare is how much of a stated path is the viewers', if it has to carry a front door's traffic as well as the feed.
-	doorShare = 0.915
-	// paceShare of the stated packets is the most that is sent. The rest is for those that the media port does not count: gossip, and TCP's acknowledgements.
+	// A front door's traffic is left doorShare of a stated path, and no more than doorBitrate, which is what it sends as it answers all that a core can.
+	doorShare, doorBitrate = 0.085, 20e6
+	// paceShare of the stated rates is the most that is sent. The rest is for what the media port does not count: gossip, TCP's acknowledgements, and Ethernet's framing.
 	paceShare = 0.97
 	// mostJoins is more than one core admits in a second, so it only bounds the offers that a core has to refuse.
 	mostJoins = 1000
@@ -38,7 +38,9 @@ func (s Stated) capacity(feed Rate) Rate {
 	if s.NoDoor {
 		return s.pace(feed)
 	}
-	return s.rate().Times(doorShare).atMost(s.pace(feed))
+	left := s.rate().Times(1 - doorShare)
+	left.Bits = max(left.Bits, s.rate().Bits-doorBitrate)
+	return left.atMost(s.beside(feed).Times(paceShare))
 }
 
 // pace returns the rate at which bursts leave.

@@ -6,11 +6,15 @@ import (
 	"sync/atomic"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/overload"
 )
 
 // demandWeight smooths demand over about a group of plans. Rates ebb between keyframes, and a new sender's first are far too high.
 const demandWeight = 1.0 / 16
+
+// usualWeight has the usual rate of the lowest layers follow a rise over about 20 s.
+const usualWeight = demandWeight / 8
 
 // demand is what passes between a viewer's shard and the control loop.
 type demand struct {
@@ -22,8 +26,11 @@ type demand struct {
 	payload   int         // bit/s of the video that it asked for and its link takes
 	migrating atomic.Bool // it was taken over from another edge, and has yet to acknowledge media
 	sending   AtomicRate
-	surcharge atomic.Int64 // bit/s, in its lowest layers
-	planned   int          // the steps down by which its layers were last chosen
+	flow      [cache.DropMiddle + 1]AtomicRate
+	// These are the lowest layers' rates before any burst, and at this moment.
+	usual, current AtomicRate
+	surcharge      atomic.Int64 // bit/s, in its lowest layers
+	planned        int          // the steps down by which its layers were last chosen
 
 	// The control loop writes these.
 	steps   atomic.Int32
@@ -73,10 +80,11 @@ func (d *demand) lowered() int { return int(d.steps.Load()) }
 
 // state tells the control loop what the viewer takes and would take. The budget is its link's, or zero if that is not known yet.
 // While no sender is live its demand stands, or its place would be given away.
-func (d *demand) state(streams []stream, budget int) {
+func (d *demand) state(streams []stream, budget int, bursting bool) {
 	var mean, peak [overload.Bottom + 1]overload.Rate
 	var peakSending, sending, catchUp overload.Rate
-	var trueSize overload.Rate                     // of the lowest layers
+	var flow [cache.DropMiddle + 1]overload.Rate
+	var trueSize, current overload.Rate            // of the lowest layers
 	payload, lowest, kept, risen := 0, 0, 0, false // kept is the payload for which paused lines keep room
 	for i := range streams {
 		s := &streams[i]
@@ -89,7 +97,10 @@ func (d *demand) state(streams []stream, budget int) {
 			sound = s.sound.rate(d.tariff, p.Audio(), s.sound.track.Redundancy())
 			trueSize = trueSize.Plus(s.sound.rate(Tariff{}, p.Audio(), s.sound.track.Redundancy()))
 		}
-		peakSending, sending = peakSending.Plus(sound), sending.Plus(sound)
+		peakSending, sending, current = peakSending.Plus(sound), sending.Plus(sound), current.Plus(sound)
+		for level := range flow {
+			flow[level] = flow[level].Plus(sound)
+		}
 		for steps := range mean {
 			mean[steps], peak[steps] = mean[steps].Plus(sound), peak[steps].Plus(sound)
 		}
@@ -103,7 +114,7 @@ func (d *demand) state(streams []stream, budget int) {
 			top, kept = 0, kept+layers[0].Rate()
 		}
 		payload, lowest = payload+layers[top].Rate(), lowest+layers[0].Rate()
-		trueSize = trueSize.Plus(Tariff{}.Track(layers[0], 0))
+		trueSize, current = trueSize.Plus(Tariff{}.Track(layers[0], 0)), current.Plus(d.tariff.Track(layers[0], layers[0].Drift()))
 		for steps := range mean {
 			layer := layers[max(top-steps, 0)]
 			mean[steps] = mean[steps].Plus(d.tariff.Track(layer, 0))
@@ -116,8 +127,18 @@ func (d *demand) state(streams []stream, budget int) {
 		present := d.tariff.Track(layer, 0)
 		peakSending, sending = peakSending.Plus(d.tariff.Track(layer, layer.Rise())), sending.Plus(present)
 		catchUp = catchUp.Plus(present.Times(float64(s.frames.CatchUpRate()) / float64(max(layer.Rate(), 1))))
+		for level := range flow {
+			left := float64(layer.ThinnedRate(cache.Thinning(level))) / float64(max(layer.Rate(), 1))
+			flow[level] = flow[level].Plus(d.tariff.Track(layer, layer.Drift()).Times(left))
+		}
 	}
-	d.sending.Store(sending.Plus(catchUp))
+	for steps := range mean {
+		mean[steps], peak[steps] = d.tariff.Session(mean[steps]), d.tariff.Session(peak[steps])
+	}
+	for level, rate := range flow {
+		d.flow[level].Store(d.tariff.Session(rate))
+	}
+	d.sending.Store(d.tariff.Session(sending.Plus(catchUp)))
 	if d.payload = payload; payload == 0 {
 		return
 	}
@@ -128,7 +149,19 @@ func (d *demand) state(streams []stream, budget int) {
 	d.payload -= kept
 	d.mean.follow(&mean, false, share, sending.Bits)
 	d.peak.follow(&peak, risen, share, peakSending.Bits)
-	d.surcharge.Store(int64(d.mean.taken[overload.Bottom].Load().Bits * (1 - trueSize.Bits/mean[overload.Bottom].Bits)))
+	d.surcharge.Store(int64(d.mean.taken[overload.Bottom].Load().Bits * max(1-trueSize.Bits/mean[overload.Bottom].Bits, 0)))
+	d.current.Store(d.tariff.Session(current))
+	d.followUsual(bursting)
+}
+
+// followUsual has the usual rate of the lowest layers fall with their mean, and rise slowly with it unless that is a burst.
+func (d *demand) followUsual(bursting bool) {
+	switch usual, mean := d.usual.Load(), d.mean.taken[overload.Bottom].Load(); {
+	case usual.Bits == 0 || mean.Bits < usual.Bits:
+		d.usual.Store(mean)
+	case !bursting:
+		d.usual.Store(usual.Times(1 - usualWeight).Plus(mean.Times(usualWeight)))
+	}
 }
 
 // The methods below are for admission and the control loop. Any goroutine may call them.
@@ -159,6 +192,11 @@ func (tx *Sender) Sample(playing bool) overload.Viewer {
 	for steps := range sample.Demand {
 		sample.Demand[steps] = d.mean.taken[steps].Load()
 		sample.Rise[steps] = d.peak.taken[steps].Load().Plus(sample.Demand[steps].Times(-1))
+	}
+	lowest := sample.Demand[overload.Bottom]
+	sample.Swell, sample.Drift = lowest.Plus(d.usual.Load().Times(-1)), d.current.Load().Plus(lowest.Times(-1))
+	for level := range sample.Flow {
+		sample.Flow[level] = d.flow[level].Load()
 	}
 	return sample
 }

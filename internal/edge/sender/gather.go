@@ -41,7 +41,7 @@ func (tx *Sender) gather(now mono.Time) {
 		}
 		tx.sendCopies(now, s, limit)
 		tx.sendSkips(now, s)
-		if limit > 0 && tx.sharesDelay() {
+		if s.frames.Thin(tx.shared.Decided().Thinning); limit > 0 && tx.sharesDelay() {
 			s.frames.LeapIfLate(now)
 		}
 		if limit > 0 {

@@ -18,11 +18,11 @@ const (
 	overrunOutlasted = 1500 * time.Millisecond
 )
 
-// sharesDelay reports whether the viewer is late only because its edge is recovering from a want of processor time, or from a burst.
+// sharesDelay reports whether the viewer is late only because its edge is recovering from a want of processor time or bits.
 // It then leaps to keyframes sooner, and its repairs get the most grace (journal/pressure.md). Its frames keep their deadline.
 func (tx *Sender) sharesDelay() bool {
 	d := tx.shared.Decided()
-	return (d.Recovering || d.Bursting) && tx.repairGrace() > 0
+	return (d.Recovering || d.PathRecovering || d.Bursting) && tx.repairGrace() > 0
 }
 
 // repairable returns the frame of a packet, or nil if that is no longer to be repaired.

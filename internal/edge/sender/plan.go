@@ -106,7 +106,7 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	budget := tx.link.Choose(now, sound, m.demands[:len(tx.streams)], m.chosen[:len(tx.streams)])
 	tx.planRedundancy(now)
 	tx.planPlayout(now, main)
-	tx.demand.state(tx.streams, budget)
+	tx.demand.state(tx.streams, budget, tx.shared.Decided().Bursting)
 	tx.account.Padding = tx.padding(now)
 	tx.noteHealth(now, main, m.demands[:len(tx.streams)], budget, limits)
 	planned.MainLayer, planned.Idle = main.rank, tx.health.idle.Load()

@@ -59,7 +59,11 @@ type Shard struct {
 
 	feedback overload.Feedback
 	ticks    atomic.Int64 // in which a viewer was served
+	queued   atomic.Int64 // the longest that one has waited for the edge's path, since TakeQueued
 
 	repairs, requests atomic.Uint64
 	layers, belowBest [media.MaxLayers]atomic.Int64
 }
+
+// TakeQueued returns the longest that a tick has waited for the edge's path since the last call. The control loop calls it.
+func (s *Shard) TakeQueued() time.Duration { return time.Duration(s.queued.Swap(0)) }

@@ -2,6 +2,7 @@ package sender
 
 import (
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -18,7 +19,7 @@ const (
 
 // Steady reports whether this tick has nothing to do but pass frames on.
 func (tx *Sender) Steady(now mono.Time, conn *transport.Conn) bool {
-	calmEdge := tx.shared.Decided().Pad && !tx.shared.behind() && conn.Queued() == 0
+	calmEdge := tx.shared.Decided().Pad && tx.shared.Decided().Thinning == cache.KeepAll && !tx.shared.behind() && conn.Queued() == 0
 	if !calmEdge || now.Sub(tx.progress.planned) >= steadyFor || now.Sub(min(tx.progress.sent, conn.Heard())) >= steadyWithin {
 		return false
 	}

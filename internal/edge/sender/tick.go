@@ -31,7 +31,9 @@ func (tx *Sender) Prefetch() {
 
 // SendMedia sends the media that is due.
 func (tx *Sender) SendMedia(now mono.Time, conn *transport.Conn) {
-	tx.progress.queued = conn.Queued()
+	if tx.progress.queued = conn.Queued(); int64(tx.progress.queued) > tx.shard.queued.Load() {
+		tx.shard.queued.Store(int64(tx.progress.queued))
+	}
 	if !conn.Backlogged() {
 		tx.gather(now)
 		tx.send(now, conn)

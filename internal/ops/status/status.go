@@ -182,4 +182,6 @@ type Layer struct {
 	Width   int `json:"width"`
 	Height  int `json:"height"`
 	Bitrate int `json:"bitrate"` // bit/s
+	// KeyframeBytes is the size of its latest keyframe. It is zero if the origin is of a release that does not say.
+	KeyframeBytes int `json:"keyframe_bytes"`
 }

@@ -30,6 +30,7 @@ type Config struct {
 	Shards      int            // one per core if zero
 	Unsegmented bool           // send packet by packet, even if the kernel takes trains
 	TrueSizes   bool           // the path's packets have a stated limit of their own, so LeastCharge does not apply
+	PoolsSizes  bool           // its bitrate is stated, so LeastCharge applies to the mean of a few datagrams, and not to each
 	Spool       bool           // a shard that is behind keeps datagrams in memory; for a port that has only senders
 	NewID       func() string  // makes a session's ID; rand.Text if nil
 	Host        host.Host
@@ -44,6 +45,7 @@ type Endpoint struct {
 	shards         []*shard
 	bytes, packets bucket
 	trueSizes      bool
+	poolsSizes     bool
 	spools         bool
 	tcp            net.Listener
 	running        sync.WaitGroup
@@ -75,7 +77,7 @@ func listen(config Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{trueSizes: config.TrueSizes, spools: config.Spool, identity: identity, newID: config.NewID}
+	e := &Endpoint{trueSizes: config.TrueSizes, poolsSizes: config.PoolsSizes, spools: config.Spool, identity: identity, newID: config.NewID}
 	if e.newID == nil {
 		e.newID = rand.Text
 	}

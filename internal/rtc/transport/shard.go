@@ -71,7 +71,7 @@ func newShard(e *Endpoint, socket *udp.Socket) *shard {
 	return &shard{
 		endpoint: e, index: len(e.shards), socket: socket, routes: map[path]*Session{}, displaced: map[path]*Session{},
 		place:    new(pathPlace),
-		throttle: throttle{bytes: &e.bytes, packets: &e.packets, trueSizes: e.trueSizes},
+		throttle: throttle{bytes: &e.bytes, packets: &e.packets, trueSizes: e.trueSizes, poolsSizes: e.poolsSizes},
 	}
 }
 

@@ -28,6 +28,8 @@ const (
 	// LeastCharge is the bytes that a datagram counts for at least, since many paths limit packets as well as bits.
 	// Without it, the heartbeats of a lull would leave at ten times the packet rate of any media.
 	LeastCharge = 600
+	// Where large datagrams make up for small ones, they may save up so many bytes for that. It is a few ticks' worth.
+	mostPooled = 16 * LeastCharge
 )
 
 // Traffic counts what a shard has put on the machine's path, and taken from it.
@@ -71,6 +73,8 @@ type throttle struct {
 	bytes, packets *bucket      // shared by all shards
 	aside          atomic.Int64 // packets that handshakes and TCP have sent, and that have yet to be counted
 	trueSizes      bool         // as in Config
+	poolsSizes     bool         // likewise
+	pooled         int          // the bytes by which recent datagrams were over the least charge
 	Traffic
 	charged Traffic
 	freeAt  mono.Time
@@ -112,7 +116,11 @@ func Segments(bytes int) int {
 // countSent counts some datagrams of about one size, which have so many bytes together.
 func (t *throttle) countSent(count, size int) {
 	size += count * WireOverhead
-	surcharge := max(count*t.leastCharge()-size, 0)
+	over := t.pooled + size - count*t.leastCharge()
+	if t.poolsSizes {
+		t.pooled = min(max(over, 0), mostPooled)
+	}
+	surcharge := max(-over, 0)
 	t.Surcharge += int64(surcharge)
 	t.count(count, size+surcharge)
 }

@@ -1,0 +1,53 @@
+# One order for every shortage
+
+**Problem.** An edge had two answers to a want of bits or of processor time: lower the newest viewers to the bottom, and end their sessions. Three bursts of 5 s ended 59 sessions among 108 viewers.
+Nothing called `Cursor.Thin`. Viewers who failed over were held to a quarter more than the seats, and to 5% more than the path, however much the others could give up.
+
+`overload/shortage.go` now lists the steps in their order. Figures are from the simulation unless they say otherwise.
+
+## Dropping frames
+
+The edge forecasts its queue a second ahead, from the present wait and the layers' rates of the last half second. It takes the least thinning that keeps that within 60 ms of a keyframe's usual wait.
+So it starts as a burst begins, and not once the queue is long, and it stops as soon as lower layers will drain the rest.
+
+## Lowering alike
+
+Viewers go down one layer at a time, in three standings: those who had settled before the shortage or have failed over, those who settled since, and newcomers.
+One standing for all would let a crowd that was admitted on the lowest layer take the earlier viewers' layers ten seconds later. That is what `--when-full lower` asks for, and it is implemented as just that: nobody ever settles.
+
+**Cost.** The same saving touches more viewers. A core that loses 30% lowers 531 of 800 in the controller's model, where it lowered under 480.
+
+## A burst or a shrunken link?
+
+| Option | Verdict |
+|---|---|
+| Wait 10 s before any shedding | No. A link that has shrunk would freeze everyone for that long |
+| Freeze a track's mean while its rise meter is on | No. That meter ignores rises of under 20%, and a full link has 4% to spare |
+| Each viewer keeps the usual rate of its lowest layers, which falls at once and rises only while the audience fits | Chosen. If the usual rates fit, the shortage is the sender's, whatever crowd has come or gone |
+
+The 10 s are counted on the rates of the moment. The viewers' demand is a mean that stays above the mark for about 15 s after a doubling, so a clock on that would end sessions after the burst.
+For the processor, a rise must add a tenth of the load, since a core that slows passes through the same band.
+
+In a burst nobody is held back as surplus. All fall behind together, and each gives up its group as its own frames pass their deadline. That shortens the queue for the rest, so viewers take turns without a rule for it.
+
+**A wrong guess.** After a lasting rise, the first version shed the right number, and then took one or two back as viewers who were failing over, because the mean was still 8% behind. Four seeds of ten stuttered on. Room is now counted with what the mean has yet to gain.
+
+## Viewers who fail over
+
+They begin at a keyframe, and the others are lowered at that keyframe or the next. So they may book the others' higher layers, up to the load of 1.43 that all can share for one group within 0.6 s.
+
+A seat now stands for the traffic of one viewer on the layers that it asked for. Beyond a quarter more viewers than seats, layers are lowered to keep to that traffic, up to three viewers a seat.
+Lifting the limit without lowering was not chosen, since operators give `--seats` in place of a path that they do not know.
+
+## Results
+
+| Schedule | Before | After |
+|---|---|---|
+| `scene-cut`: two bursts of 1.5 to 2.5 times, for 3 to 9 s | 4 to 9 of about 21 viewers were sent away, and some had no video for 17 to 22 s | None. The worst gap is 0.3 to 1.3 s, and 73 to 89% of the frames are shown |
+| `scene-cut-is-thinned`: 1.3 to 1.4 times for 8 s, with 30% disposable | 1 to 4 were sent away | None. The worst gap is 0.17 to 0.25 s |
+| `when-full-lower`: about 33 viewers at a link for 10 | About 9 watch | All do |
+| `movers-fit-seats-on-lower-layers`: one of two full edges dies | Three quarters of its viewers lose their sessions | None |
+| `movers-fit-a-link-on-lower-layers` | One viewer asked again in 4 seeds | None |
+| `one-busy-neighbour` | About 20 of 90 asked again | None |
+
+Each row has four seeds or more. The first two rows' "before" includes viewers whom the old marks had refused.
