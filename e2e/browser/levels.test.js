@@ -19,7 +19,7 @@ const LEVELS = { stream: 'game', disposable: 0.3, middle: 0.25, slices: 3, layer
 
 /**
  * Has a site watch through a relay that can lose part of a frame for good. It returns the function that does so to the next disposable one.
- * Those are every second frame after the keyframe that the viewer begins with.
+ * Those are every second frame after a keyframe, which names its publication in a CSRC.
  * @param {TestContext} t
  * @param {Cluster} cluster
  * @param {Call} call
@@ -28,14 +28,15 @@ async function watchThroughHoles(t, cluster, call) {
   /** @type {((place: number) => boolean) | undefined} */
   let armed;
   const port = await relayMedia(t, cluster.node('edge-1'), (pass) => {
-    let [ssrc, newest, frames, place] = [0, 0, 0, 0];
+    let [ssrc, name, newest, frames, place] = [0, 0, 0, 0, 0];
     /** @type {{timestamp: number, takes: (place: number) => boolean} | undefined} */
     let hole;
     return (packet) => {
       const timestamp = packet.readUInt32BE(4);
       const original = packet.readUInt32BE(8) === (ssrc ||= packet.readUInt32BE(8));
       if (original && timestamp !== newest) {
-        [newest, place] = [timestamp, 0];
+        const lastCSRC = packet.readUInt32BE(8 + 4 * (packet[0] & 0x0f));
+        [newest, place, frames] = [timestamp, 0, lastCSRC === (name ||= lastCSRC) ? 0 : frames];
         if (frames++ % 2 === 1 && armed) [hole, armed] = [{ timestamp, takes: armed }, undefined];
       }
       const lost = timestamp === hole?.timestamp && (original ? hole.takes(place++) : packet.length > EMPTY_REPAIR_BYTES);
