@@ -16,6 +16,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Frames that a viewer can do without](disposable-frames.md)
 - [Filling a stated link](filling-a-stated-link.md)
 - [One order for every shortage](meeting-a-shortage.md)
+- [Several codecs in one stream](several-codecs.md)
 - [The last flight of an encoder's handshake](last-flight.md)
 - [When a publisher gives its origin up](publishing-again.md)
 - [What is taken from an offer](offers.md)

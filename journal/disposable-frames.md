@@ -11,7 +11,7 @@ Browsers with temporal layers make frames that nothing refers to: every second o
 |---|---|
 | Trust the sender's label: a temporal id, or the dependency descriptor | No. A wrong label gives a damaged picture, and ffmpeg labels nothing |
 | The origin proves it from the frame's bytes | Chosen. Each codec's `Recutter` does so, and an edge never looks inside. AV1 would need `refresh_frame_flags` 0, and VP8 a frame that refreshes no buffer and no probabilities |
-| A level and a sync mark for every frame now | Left for the middle level. It needs other proofs, and fits beside this mark as two more flags |
+| A level and a sync mark for every frame now | Left for [the middle level](#the-middle-level), which needs other proofs |
 
 The mark is the seventh flag of a chunk. Release 0.7.1 skips it and passes the chunk's bytes on, so an older edge sends every frame, and an older origin marks none. No protocol version was needed.
 
@@ -42,7 +42,7 @@ An encoder with captions puts them in every frame, mostly as padding. Keeping al
 
 ## The cursor
 
-`Cursor.passOver` moves past a disposable frame only once its successor has come, since the picture may rest on the last frame. It leaves at most 150 ms between two pictures, so slides lose nothing.
+`Cursor.passOver` moves past a disposable frame only once its successor has come, since the picture may rest on the last frame. It leaves at most 170 ms between two pictures, so slides lose nothing.
 Packets are numbered as they are sent, so the viewer sees no gap.
 
 **A trap at a hand-over.** The heir rebuilt the numbers of the last 50 frames by walking back through its own cache. After thinning it would have repaired a packet with bytes of another frame.
@@ -54,7 +54,7 @@ And a tick seldom ended where a frame did, so the hand-over waited until the vie
 
 ## When a viewer thins by itself
 
-A live viewer thins while it waits for a lower layer's keyframe, and its next frame would arrive over 300 ms late.
+At first a live viewer thinned only while it waited for a lower layer's keyframe, and its next frame would arrive over 300 ms late. [That has changed](#a-viewers-own-link).
 
 The first rule was to thin whenever frames were late. These are means of 16 seeds, with six or nine viewers each, in the simulation. "Frozen" counts gaps over 200 ms.
 
@@ -75,14 +75,14 @@ The first rule was to thin whenever frames were late. These are means of 16 seed
 Thinning shows fewer frames than a skip does, since those that it drops are the small ones, and the judge counts each missing frame as frozen time. Whether many short gaps are better than one of 240 ms is for a real browser to say.
 So a viewer with no lower layer to go to does not thin.
 
-| The present rule | Never | Thinning |
+| That rule | Never | Thinning |
 |---|---|---|
 | Halved link, 48 seeds: frozen, longest gap, frames shown | 5.5%, 0.55 s, 93.4% | 4.7%, 0.47 s, 93.4% |
 | Mobile links, likewise | 30.1%, 0.73 s, 98.3% | 29.9%, 0.70 s, 98.3% |
 | Real processes whose links fall to 50 to 83% of the top layer: the judge's frozen time, in four runs | 3.7 to 4.1% | 3.7 to 4.1% |
 
 The gain is small, as expected: a halved link lacks more than 30%.
-`Cursor.Thin` is for a controller that knows of a shortage sooner. Nothing calls it yet.
+`Cursor.Thin` is for a controller that knows of a shortage sooner.
 
 ## The judge
 
@@ -108,3 +108,65 @@ That is one run of each. A sender that answers requests leaves little to gain: i
 Chromium and Pion showed no wrong picture, and thinning cost no caption or message. Live HLS and a recording of such a stream had every frame.
 GStreamer 1.22 was never thinned for. Once, at 1% loss, its receiver passed on a frame without one of its two slices, and showed ten wrong pictures. No frame had been passed over, and no edge had failed yet. That was not traced further.
 The Firefox at hand has no H.264.
+
+## The proof for VP8
+
+A frame is disposable if it is shown, replaces and copies no buffer, sends no map of segments, and leaves the probabilities, the segments' values and the loop filter's deltas as they were.
+The origin follows that state from each keyframe, because libvpx's error-resilient mode sends the same deltas in every frame. A rule of "no update" would have found nothing.
+
+`TestRealStreamsDecodeTheSameWithoutTheirUpperLevels` compares the pictures of ffmpeg's own decoder and of libvpx, whole and thinned in three ways. All were equal.
+
+| Stream | Frames | Disposable | Middle |
+|---|---|---|---|
+| Chromium with L1T3, 640 wide | 150 | 75 | 35 |
+| Chromium with L1T2 | 150 | 37 | 36 |
+| libvpx with three levels and `-error-resilient default` | 100 | 50 | 23 |
+| The same without that option. Its labels are the same, but each frame keeps its probabilities | 100 | 0 | 0 |
+| libvpx without levels | 100 | 0 | 0 |
+
+**A wrong guess:** that L1T2 makes every second frame disposable, as it does in H.264. In VP8 half of its upper frames are references for the next.
+
+## The middle level
+
+No frame can prove that later ones will not refer to it. So the origin makes a forecast and a proof, and safety rests on the proof alone.
+
+| Option | Verdict |
+|---|---|
+| A level and a sync mark, with a ceiling in the cursor that rises at sync frames | No. "No later frame reaches back past this one" cannot be proved when the frame comes |
+| `Middle`, a forecast; and on every later frame `Reach`, how far back the oldest middle frame lies that it reads | Chosen. A cursor sends no frame whose reach includes one that it passed over. An encoder that breaks its pattern costs the rest of a group, and no wrong picture |
+
+`codec/levels` marks the level once it has twice begun afresh. It stops for the group if a base frame reads a middle one, or if four middle frames in a row each need an earlier one, since that level would never return.
+The cursor passes a middle frame over only once it has seen a successor that does not need it. So a message in the frame just behind it keeps both.
+
+| Codec | What a frame reads |
+|---|---|
+| H.264 | The active entries of its reference list, from the slice headers. The stream must allow gaps in `frame_num`, and leave marking to the sliding window. The hint is `nal_ref_idc` 1 |
+| VP8 | No header says it. The origin reads every macroblock's mode and motion vectors, but only while a buffer holds a middle frame, and up to 4096 by 2304 pixels |
+
+A release 0.7.1 edge that took over a session could send a frame that needs one which was passed over. So `Place.Last` is then left out, and a new field has the last frame. That heir waits for a keyframe.
+
+## A viewer's own link
+
+A viewer now thins whether or not it has a lower layer: without disposable frames from 300 ms late, and without the middle level from 400 ms.
+The lab's judge counts each missing frame as frozen time, so by its count this is a little worse on a link that lacks only a few percent (see above). But the target is the longest gap, and Chromium's own count fell tenfold.
+
+| The link falls to 65 to 75% of the only layer, and no keyframe comes | Result |
+|---|---|
+| The schedule `halved-link`, disposable frames alone | 5 of 12 seeds have a gap over 0.5 s. In the one that was traced it was 2.5 s |
+| With the middle level | None of 20 |
+| Chromium, from 2 Mbit/s to 800 kbit/s under a stream of 1.2 | A longest gap of 174 ms, and every picture equal to ffmpeg's |
+
+## A frame that is lost for good
+
+The edge sends an empty repair for every packet of a disposable frame whose repair is refused, or has failed and is 250 ms late. Until then a real repair is better: it is as quick, and shows the frame.
+
+- A browser needs them for the packets that it has too, and never asks for those. So all go three times, 40 ms apart.
+- They go from the last packet to the first. By libwebrtc's source as we remember it, a filled hole can release the later slices of an H.264 frame, and in this order the frame has been passed by then. The other order was not tried.
+- Chromium is known by its `User-Agent`, since Safari's offer is much the same and has not been tried. The Go client has a flag in its offer: that of 0.7.1 would take an empty repair for padding, and deliver part of a frame.
+
+| Client | What was lost | Longest gap |
+|---|---|---|
+| Chromium, H.264 in three slices | All; the first packet; the second; all but the first | 131 to 174 ms, with every picture equal to ffmpeg's |
+| Firefox, Chromium's VP8 | All | 113 to 165 ms. For a frame that was not disposable, 3.2 s |
+
+**A wrong guess:** that a repair has failed once a request comes a round trip after it. The Go client asks a little sooner than that each time, so no frame was ever skipped.
