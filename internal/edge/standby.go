@@ -109,6 +109,8 @@ func (s standby) room(m backup.Migration) error {
 	switch {
 	case m.Promised && e.draining.Load(): // see backup.Service.Drain
 		return nil
+	case !s.viewing.Offer.Overlaps && !m.HandedOver && !m.HasTaker && e.draining.Load() && e.Fed(mono.Now()): // its last edge may be back before the drain ends
+		return e.shortWith(e.roster.seated(), 0, true, average)
 	case e.HoldsSeat(m.Overlap.Partner):
 		return e.outOfService(true)
 	}

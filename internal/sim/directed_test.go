@@ -10,11 +10,11 @@ import (
 
 // These schedules each bring about the trigger of one known issue, so they need no search for a seed.
 func init() {
+	schedules["calls-are-cut-in-a-handshake"] = schedule{edgeLosesItsCalls, 10}
 	for name, bug := range map[string]struct {
 		play   func(*world)
 		reason string
 	}{
-		"cut-calls-make-viewers-ask-again":       {edgeLosesItsCalls, `asked again`},
 		"a-deep-queue-keeps-collapsing":          {pathNarrowsBehindADeepQueue, `still froze`},
 		"an-unproven-path-refuses-migrations":    {edgeDiesBesideAnUnprovenPath, `asked again`},
 		"a-paused-edge-costs-more-audio":         {edgeIsPaused, `lost audio`},

@@ -14,9 +14,7 @@ import (
 func init() {
 	schedules["join-in-a-rolling-restart"] = schedule{joinInARollingRestart, 10}
 	schedules["lines-of-a-drain"] = schedule{linesOfADrain, 10}
-	schedules["a-drain-while-the-backup-is-cut-off"] = schedule{drainWhileTheBackupIsCutOff, 0}
-	knownIssues["a-drain-does-not-outwait-a-cut"] = knownIssue{"a-drain-while-the-backup-is-cut-off", `no video after the heal`, 1, 3}
-	sideEffects["a-drain-while-the-backup-is-cut-off"] = longGap
+	schedules["a-drain-while-the-backup-is-cut-off"] = schedule{drainWhileTheBackupIsCutOff, 10}
 }
 
 // joinInARollingRestart seats stock clients while their only backup is away, and drains their edge as that one starts again.

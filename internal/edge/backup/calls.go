@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"syscall"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/budget"
@@ -153,7 +155,7 @@ func (l *line) finish(c *call, sentAt mono.Time, reply *Reply, err error) {
 	now := s.loop.Clock.Look()
 	if l.calling = false; err != nil || l.calls == nil {
 		l.close()
-		p.Failed(l.calledAt)
+		p.Failed(l.calledAt, errors.Is(err, syscall.ECONNREFUSED))
 		c.owner.Failed(now)
 	} else {
 		l.connected, l.lastRead = true, c.request.Serial

@@ -65,6 +65,9 @@ const (
 	Alone        = owner.Alone
 )
 
+// NeverAsks is the Stagger of a stock client.
+const NeverAsks = message.NeverAsks
+
 // UnheardWait is how long a drain waits for a viewer to answer an heir.
 const UnheardWait = budget.UnheardWait
 

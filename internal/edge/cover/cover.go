@@ -111,6 +111,7 @@ type Cover struct {
 	bypassed   atomic.Bool     // its handshake has been counted as one that the edge failed
 	follows    bool            // see FollowPartner
 	drainedAt  mono.Time       // when a drain first found no backup for it
+	missedAt   mono.Time       // and when one was last out of reach
 	startCheck startCheck
 	appeal     appeal
 }

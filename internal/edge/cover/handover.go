@@ -22,6 +22,8 @@ const (
 	LongestHandOver = frameEndWait + loweringWait
 	// backupWait is how long a drain waits for an edge that has just restarted to stand by again.
 	backupWait = 3 * time.Second
+	// cutWait is how long it waits for one that is out of reach. A drain has 25 s.
+	cutWait = 20 * time.Second
 )
 
 // stage is how far a hand-over has been planned.
@@ -103,8 +105,10 @@ func (c *Cover) planIsReady(now mono.Time) bool {
 // AwaitsBackup reports whether a drain should wait before it ends a stock client's session. In a rolling restart,
 // the edge that was restarted last may be ready a moment before it stands by again.
 func (c *Cover) AwaitsBackup(now mono.Time) bool {
-	c.drainedAt = cmp.Or(c.drainedAt, now)
-	return !c.canAskAgain(now) && now.Sub(c.drainedAt) < backupWait && c.backups.ExpectsBackup()
+	if c.drainedAt = cmp.Or(c.drainedAt, now); c.backups.HasSilentBackup() {
+		c.missedAt = min(now, c.drainedAt.Add(cutWait-backupWait))
+	}
+	return !c.canAskAgain(now) && now.Sub(max(c.drainedAt, c.missedAt)) < backupWait && c.backups.ExpectsBackup()
 }
 
 // FollowPartner lets a drain hand a stock client's session to a backup at which only its partner's seat is left for it, until the given time.

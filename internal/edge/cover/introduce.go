@@ -1,8 +1,6 @@
 package cover
 
 import (
-	"time"
-
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -26,7 +24,7 @@ func (c *Cover) Introduce(session *transport.Session, grant *signal.Grant, partn
 	d.NoVideo, d.NoAudio = max(len(d.Streams)-len(viewing.Offer.Video), 0), max(len(d.Streams)-len(viewing.Offer.Audio), 0)
 	c.viewing, viewing.Offer.Remote = nil, transport.Remote{}
 	if d.Stagger = grant.Stagger; !c.overlaps {
-		d.Stagger = time.Hour
+		d.Stagger = backup.NeverAsks
 	}
 	names, candidates := c.backups.Introduce(d, viewing, partner)
 	grant.Backups, grant.Answer = names, viewing.Offer.WithBackups(grant.Answer, candidates)

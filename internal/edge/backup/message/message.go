@@ -98,7 +98,7 @@ type Description struct {
 	Viewing Packed[Viewing]
 	// RestartedFrom is as in transport.Session, so that any owner can answer a restart that is repeated.
 	RestartedFrom string `codec:",omitempty"`
-	// Stagger is how much longer than others the client waits before it asks again. It is very long for one that may never.
+	// Stagger is how much longer than others the client waits before it asks again. It is NeverAsks for a stock client.
 	Stagger time.Duration
 
 	// A backup subscribes to these at once, without unpacking the Viewing.
@@ -107,6 +107,9 @@ type Description struct {
 	// NoVideo and NoAudio say for how many of the last Streams the offer has no such line.
 	NoVideo, NoAudio int `codec:",omitempty"`
 }
+
+// NeverAsks is the Stagger of a client that may never ask again.
+const NeverAsks = time.Hour
 
 // Viewing is what a session's viewer has asked for, and can play.
 type Viewing struct {

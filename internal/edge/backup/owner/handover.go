@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -52,6 +53,12 @@ func (c *Cover) ExpectsBackup() bool {
 		}
 	}
 	return false
+}
+
+// HasSilentBackup reports whether one of the session's other edges may only be cut off.
+func (c *Cover) HasSilentBackup() bool {
+	owned := c.owned()
+	return owned != nil && slices.ContainsFunc(owned.lineup.Load().peers, func(p *backupPeer) bool { return p != nil && p.view.Load().silent })
 }
 
 // Stock reports whether the session's client may not ask again.

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +31,7 @@ type leases struct {
 	probation  uint64                             // its limit until the viewer has backed this edge, or zero. It enters no pact meanwhile
 	covered    bool                               // a backup could take over
 
+	readyAt  mono.Time // when it could first have entered a pact
 	askedAt  mono.Time
 	path     udp.Ends  // to the viewer, as of the latest lease or the one that is due
 	staleAt  mono.Time // when the backups are to be sent the session's state again
@@ -154,6 +157,9 @@ func (l *leases) enrol(now mono.Time, owned *session, sealed uint64) time.Durati
 			}
 		}
 	}
+	if l.awaitsRenewal(now, lineup, pacts) {
+		return 0
+	}
 	if first, second := pacts[lease.First], pacts[lease.Second]; first != nil && second != nil && l.packets.Propose(first.id, second.id) {
 		l.succession, l.staleAt = first.successionWith(second), 0
 	}
@@ -170,6 +176,16 @@ func (l *leases) enrol(now mono.Time, owned *session, sealed uint64) time.Durati
 		return budget.UpkeepInterval
 	}
 	return budget.RestInterval
+}
+
+// awaitsRenewal keeps a new session of one of our clients out of its pacts, until one has been renewed since it connected. If the edge had
+// been cut off by then, the session would have to stop with the others, and no backup would have its keys. A stock client's handshake is held instead.
+func (l *leases) awaitsRenewal(now mono.Time, of *lineup, pacts [lease.MaxBackups]*pact) bool {
+	if l.inherited || of.Stock || l.packets.Next() > 1 {
+		return false
+	}
+	l.readyAt = cmp.Or(l.readyAt, now)
+	return pacts != [lease.MaxBackups]*pact{} && !slices.ContainsFunc(pacts[:], func(t *pact) bool { return t != nil && mono.Time(t.grantedAt.Load()) >= l.readyAt })
 }
 
 // mayEnter reports false for a migrated session and a pact whose term has run out. The backup may have won that pact already,

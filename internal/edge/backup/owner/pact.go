@@ -31,6 +31,7 @@ type pact struct {
 	sessions    [lease.MaxBackups]atomic.Int64 // by the rank that its backup has for them
 	successions sync.Map                       // packed, by the second pact
 	mail        mailbox.Box[ask]
+	grantedAt   atomic.Int64  // when the latest granted renewal was sent
 	hurried     atomic.Bool   // a keyframe waits for the next renewal
 	winnable    atomic.Bool   // the backup reaches enough of the arbiters
 	verdictTime atomic.Int64  // as Panel.VerdictTime
@@ -191,6 +192,7 @@ func (p *backupPeer) renewalAnswered(c *Call, reply *message.Reply) {
 		p.owner.loop.Kick()
 		return
 	}
+	t.grantedAt.Store(int64(c.at))
 	t.renewed, t.renewedAt, t.ending = true, c.run, t.ending || reply.Contested
 	for _, a := range message.Take(&t.asks, c.leases) {
 		if a.bond.granted.Store(a.terms); a.granted != nil {

@@ -52,6 +52,7 @@ type Peer struct {
 	clock      *loop.Clock
 	neededAt   loop.RunTime
 	trips      [5]time.Duration // those of the latest answered calls, newest first
+	refuses    bool             // its latest failed call was refused
 	judgesLate bool             // as JudgesInTime last found
 	downAt     mono.Time        // when the first of its latest run of failed calls was made
 	failedAt   mono.Time        // when this edge last won a pact from it. It must answer a later call before the next
@@ -78,12 +79,15 @@ func (p *Peer) Answered(calledAt mono.Time, roundTrip time.Duration, reply *mess
 	}
 }
 
-// Failed notes a call that had no reply.
-func (p *Peer) Failed(calledAt mono.Time) {
-	if p.Health != Down {
+// Failed notes a call that had no reply. If it was refused, the node's process has ended.
+func (p *Peer) Failed(calledAt mono.Time, refused bool) {
+	if p.refuses = refused; p.Health != Down {
 		p.Health, p.downAt = Down, calledAt
 	}
 }
+
+// Silent reports whether the peer is out of reach, and its process may still be running.
+func (p *Peer) Silent() bool { return p.Health == Down && p.Listed && !p.refuses }
 
 // HungUp notes that the peer is no longer called.
 func (p *Peer) HungUp() { p.Health = Untried }

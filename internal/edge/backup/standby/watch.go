@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/budget"
 	"spillway.example/spillway/internal/edge/backup/loop"
+	"spillway.example/spillway/internal/edge/backup/message"
 	"spillway.example/spillway/internal/edge/backup/peer"
 	"spillway.example/spillway/internal/edge/lease"
 )
@@ -144,12 +145,13 @@ func (o *ownerState) reviewArbiters() {
 
 // abortUnkeyed has the viewers told whose handshakes a failed owner has left unfinished. No backup has keys for those sessions.
 // A session that another backup has taken over has a new owner by then, and so is left alone.
+// So are our own clients. They give a handshake up sooner by themselves, and an owner that is only cut off may have finished it.
 func (b *Backup) abortUnkeyed(o *ownerState) {
 	calledAt := o.calledAt
 	time.AfterFunc(budget.AbortDelay, func() {
 		b.loop.Post(func() {
 			for _, r := range b.replicas {
-				if r.owner == o && o.calledAt == calledAt && !r.connected {
+				if r.owner == o && o.calledAt == calledAt && !r.connected && r.description.Stagger >= message.NeverAsks {
 					b.drop(r)
 					r.standby.Abort()
 				}
