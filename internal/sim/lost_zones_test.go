@@ -16,7 +16,7 @@ import (
 
 func init() {
 	schedules["zone-is-lost"] = schedule{zoneIsLostWithItsSessions, 20}
-	schedules["zone-is-lost-beside-narrow-links"] = schedule{zoneIsLostBesideNarrowLinks, 0}
+	schedules["zone-is-lost-beside-narrow-links"] = schedule{zoneIsLostBesideNarrowLinks, 8}
 	schedules["zone-is-lost-under-a-thick-stream"] = schedule{zoneIsLostUnderAThickStream, 2}
 	schedules["zone-keeps-a-dead-edges-viewers"] = schedule{edgeDiesInAZone, 12}
 	schedules["zone-is-cut-off"] = schedule{zoneIsCutOff, 8}

@@ -176,9 +176,6 @@ func (b *Backup) Pact() Pact { return b.pact }
 // State returns the state of the latest pact.
 func (b *Backup) State() State { return b.state }
 
-// Extension returns that of the latest pact's terms.
-func (b *Backup) Extension() time.Duration { return b.extension }
-
 // Renew answers a renewal. It also returns an inheritance if the renewal shows that the owner has forfeited an open pact.
 func (b *Backup) Renew(now mono.Time, self Process, r Renewal) (answer Answer, won Inheritance) {
 	if r.Pact.Backup != self || r.Pact.Serial < b.pact.Serial {

@@ -17,15 +17,16 @@ const (
 	NearRoundTrip = 15 * time.Millisecond
 )
 
-// Extension returns what a pact between two zones adds to its terms, and so to its backup's patience, given the round trips to that backup
-// and to the furthest arbiter. It also returns what that adds to OwnerPatience. The owner outwaits a lost packet, which long links have,
-// and still has its verdict before the term ends. So it plays on without a gap when the other zone is lost.
-func Extension(backup, arbiters time.Duration) (term, ownerPatience time.Duration) {
-	const (
-		renewal = 3 // round trips: the last renewal, the next, and its retransmission
-		verdict = 2 // the probe and the claim
-	)
-	return renewal*backup + verdict*arbiters, renewal * backup
+// Extension returns what a pact between two zones adds to its terms, and to both sides' patience, given the round trip to its backup.
+//
+// Within MaxRoundTrip the term stays short, so that it ends before a standby sender's first keyframe when the zone is lost.
+// The next would be over 2 s later. Further away it cannot, and it then outlasts a lost packet, which long links have.
+func Extension(roundTrip time.Duration) (term, patience time.Duration) {
+	if roundTrip <= MaxRoundTrip {
+		return roundTrip, 2 * roundTrip
+	}
+	const trips = 3 // the last renewal, the next, and its retransmission
+	return (trips + 1) * roundTrip, trips * roundTrip
 }
 
 // When a side of a pact takes the other for failed.

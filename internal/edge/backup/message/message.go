@@ -74,6 +74,8 @@ type Renewal struct {
 	Panel  []Arbiter `codec:",omitempty"` // until the backup has granted a renewal
 	Node   string    `codec:",omitempty"` // the owner's name, likewise
 	Leases []Lease   `codec:",omitempty"`
+	// Allowance is how much more patience than usual both sides have, for the distance between two zones. It goes with the Panel.
+	Allowance time.Duration `codec:",omitempty"`
 }
 
 // Arbiter is one node of a pact's panel.

@@ -132,14 +132,13 @@ func (p *backupPeer) defendPact(now mono.Time) mono.Time {
 func (p *backupPeer) openPact(now mono.Time) {
 	o := p.owner
 	arbiters := o.choice.Arbiters(p.Peer)
-	panel := o.peers.NewPanel(arbiters)
 	var extension, longerPatience time.Duration
 	if p.CoversZone() {
-		extension, longerPatience = budget.Extension(p.Distance(), panel.Distance())
+		extension, longerPatience = budget.Extension(p.Distance())
 	}
 	p.side.Open(now, o.config.Process, p.Process, extension)
 	p.pact = &pact{
-		id: p.side.Pact(), arbiters: arbiters, panel: panel, bonds: map[message.HoldID]*bond{},
+		id: p.side.Pact(), arbiters: arbiters, panel: o.peers.NewPanel(arbiters), bonds: map[message.HoldID]*bond{},
 		patience: budget.OwnerPatience + longerPatience, outlivesZone: p.Extends && o.peers.CouldWinAlone(p.Peer, arbiters),
 		usedAt: now, openedAt: now, renewedAt: o.loop.Clock.Now(), closed: make(chan struct{}),
 	}
@@ -176,7 +175,7 @@ func (t *pact) renewal(r lease.Renewal, node string) *message.Renewal {
 		return renewal
 	}
 	if !t.renewed {
-		renewal.Panel, renewal.Node = t.arbiters, node
+		renewal.Panel, renewal.Node, renewal.Allowance = t.arbiters, node, t.patience-budget.OwnerPatience
 	}
 	renewal.Leases = make([]message.Lease, min(len(t.asks), maxLeases))
 	for i := range renewal.Leases {

@@ -55,14 +55,6 @@ func (n *Panel) VerdictTime() (longest time.Duration) {
 	return longest
 }
 
-// Distance returns the round trip to the furthest arbiter.
-func (n *Panel) Distance() (longest time.Duration) {
-	for _, p := range n.peers {
-		longest = max(longest, p.Distance())
-	}
-	return longest
-}
-
 // Worn reports whether the panel has lost a node, and is to be replaced now.
 //
 // That takes the sessions out of the pact for a moment, and those whose other backup is the lost node cannot enter the next

@@ -112,7 +112,7 @@ func (b *Backup) renew(now mono.Time, o *ownerState, renewal *message.Renewal, r
 		return
 	}
 	if pact != earlier {
-		o.panel, o.node = b.peers.NewPanel(renewal.Panel), renewal.Node
+		o.panel, o.node, o.allowance = b.peers.NewPanel(renewal.Panel), renewal.Node, renewal.Allowance
 		b.loop.Kick() // there is a new deadline to watch
 	}
 	reply.Contested = o.panel.Claimed()

@@ -43,7 +43,7 @@ func (b *Backup) inherit(o *ownerState, won lease.Inheritance) {
 		if c == nil {
 			c = &contest{won: won, wonAt: b.loop.Clock.Now(), succession: r.latest.Succession}
 			if r.latest.Rank != lease.First {
-				if c.patience = budget.SecondPatience; o.side.Extension() > 0 {
+				if c.patience = budget.SecondPatience; o.allowance > 0 {
 					b.yieldToFirst(c, r.latest.Lineup)
 				}
 			} else if incomplete {

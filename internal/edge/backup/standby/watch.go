@@ -17,10 +17,11 @@ import (
 
 // ownerState is what is known of an edge whose sessions this one backs up. It is kept for good, so that a pact which has ended is never opened again.
 type ownerState struct {
-	node    string
-	side    lease.Backup
-	panel   *peer.Panel  // of the latest pact
-	unheard []*peer.Peer // the arbiters of this pact and earlier ones whose latest calls have failed
+	node      string
+	side      lease.Backup
+	panel     *peer.Panel   // of the latest pact
+	allowance time.Duration // likewise
+	unheard   []*peer.Peer  // the arbiters of this pact and earlier ones whose latest calls have failed
 
 	news              // that it has yet to be told
 	told   news       // in the latest reply, which it may not have read
@@ -38,7 +39,7 @@ type ownerState struct {
 
 // silentAt returns when an owner will have been silent for some time, beyond what the distance between two zones explains.
 func (b *Backup) silentAt(o *ownerState, silence time.Duration) mono.Time {
-	return b.loop.Clock.After(o.heardAt, silence+o.side.Extension())
+	return b.loop.Clock.After(o.heardAt, silence+o.allowance)
 }
 
 // heardFrom notes an owner's renewal. If it continues a pact, it was due a renewal's interval after the last.
@@ -51,7 +52,7 @@ func (b *Backup) heardFrom(now mono.Time, o *ownerState, continues bool) {
 
 // probeMachine finds out whether a silent owner's process still exists, if that is due. Otherwise it returns when it will be.
 func (b *Backup) probeMachine(now mono.Time, o *ownerState) mono.Time {
-	if due := b.silentAt(o, budget.ConnectAfter-o.side.Extension()/3); now < due { // a third is a round trip or more
+	if due := b.silentAt(o, budget.ConnectAfter-o.allowance/2); now < due { // a half is a round trip or more
 		return due
 	}
 	if !o.probed && o.closedAt == 0 {
@@ -107,7 +108,7 @@ func (b *Backup) claimAt(now mono.Time, o *ownerState) mono.Time {
 		due = b.silentAt(o, budget.StallPatience)
 	}
 	if o.closedAt != 0 {
-		due = min(due, max(b.silentAt(o, budget.ClosedPatience), b.loop.Clock.After(o.closedAt, budget.RedialTime+o.side.Extension())))
+		due = min(due, max(b.silentAt(o, budget.ClosedPatience), b.loop.Clock.After(o.closedAt, budget.RedialTime+o.allowance)))
 	}
 	return due
 }
