@@ -16,8 +16,8 @@ type keyframeRequests struct {
 
 	mu    sync.Mutex
 	asked time.Time
-	owed  [media.MaxLayers]bool // the last request has not been answered on this layer
-	held  *time.Timer           // for a request that came too soon
+	owed  [media.VideoTracks]bool // the last request has not been answered on this layer
+	held  *time.Timer             // for a request that came too soon
 }
 
 // begin asks at once, for a session that can send nothing until it is answered.

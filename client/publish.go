@@ -30,6 +30,9 @@ type PublishOptions struct {
 	Codec string
 	// Layers is the number of simulcast layers, up to 3. Spillway ranks them by what they carry.
 	Layers int
+	// LayerCodecs, if set, takes the place of Codec and Layers with a codec for each layer: up to 3 layers in each codec, and 6 in all.
+	// Every viewer gets the cheapest codec that it plays.
+	LayerCodecs []string
 	// Audio adds Opus.
 	Audio bool
 	// Trail is the most by which the pictures can be later than those of any other sender of the stream. A takeover by this sender skips
@@ -65,7 +68,7 @@ type Picture struct {
 // drains it publishes again through another front door. It is safe for concurrent use.
 type Publisher struct {
 	core     *publish.Publisher
-	format   codec.Format
+	formats  []codec.Format // by layer
 	options  PublishOptions
 	requests keyframeRequests
 }
@@ -74,7 +77,9 @@ type Publisher struct {
 // once media can flow; the context bounds only that wait. A refusal is returned as a [*RefusedError].
 func Publish(ctx context.Context, endpoint string, options PublishOptions) (*Publisher, error) {
 	options.Layers = cmp.Or(options.Layers, 1)
-	if options.Layers < 1 || options.Layers > media.MaxLayers {
+	if len(options.LayerCodecs) > 0 {
+		options.Layers = len(options.LayerCodecs)
+	} else if options.Layers < 1 || options.Layers > media.MaxLayers {
 		return nil, fmt.Errorf("a stream has 1 to %d layers, not %d", media.MaxLayers, options.Layers)
 	}
 	endpoint, err := options.addedTo(endpoint)
@@ -84,12 +89,16 @@ func Publish(ctx context.Context, endpoint string, options PublishOptions) (*Pub
 	p := &Publisher{options: options, requests: keyframeRequests{encoder: make(chan struct{}, 1)}}
 	config := publish.Config{
 		Endpoint: endpoint, Doors: options.Doors, Signaller: signaller(options.HTTPClient, options.Token),
-		Codec: dial.Format{Name: cmp.Or(options.Codec, "H264")}.Codec(), Audio: options.Audio, Observer: publishEvents{p}, Began: p.requests.begin,
+		Audio: options.Audio, Observer: publishEvents{p}, Began: p.requests.begin,
 	}
 	for layer := range options.Layers {
-		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer)})
+		format := dial.Format{Name: cmp.Or(options.Codec, "H264")}
+		if len(options.LayerCodecs) > 0 {
+			format.Name = options.LayerCodecs[layer]
+		}
+		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer), Codec: format.Codec()})
+		p.formats = append(p.formats, codec.FormatOf(format.Codec()))
 	}
-	p.format = codec.FormatOf(config.Codec)
 	if p.core, err = publish.Dial(ctx, config, options.Wait); err != nil {
 		return nil, err
 	}
@@ -128,7 +137,7 @@ func (p *Publisher) WriteVideo(picture Picture) error {
 	if picture.Layer < 0 || picture.Layer >= p.options.Layers {
 		return fmt.Errorf("there is no layer %d in a stream of %d", picture.Layer, p.options.Layers)
 	}
-	session, payloads := p.core.Session(), p.format.Pack(picture.Data, payloadBytes)
+	session, payloads := p.core.Session(), p.formats[picture.Layer].Pack(picture.Data, payloadBytes)
 	if len(payloads) == 0 || len(payloads) > media.MaxFramePayloads {
 		if session != nil && len(picture.Data) > 0 {
 			session.Break(picture.Layer)
@@ -137,7 +146,7 @@ func (p *Publisher) WriteVideo(picture Picture) error {
 		}
 		return fmt.Errorf("a picture of %d bytes is empty, over %d packets, or neither Annex B nor VP8", len(picture.Data), media.MaxFramePayloads)
 	}
-	key := p.format.IsKey(payloads)
+	key := p.formats[picture.Layer].IsKey(payloads)
 	if key && session != nil {
 		p.requests.answered(picture.Layer)
 	}

@@ -158,6 +158,9 @@ func (n *Node) describeSender(stats origin.SenderStats, requests uint64) status.
 	}
 	for _, layer := range stats.Layers {
 		sender.Layers = append(sender.Layers, status.Layer{Width: layer.Width, Height: layer.Height, Bitrate: layer.Bitrate, KeyframeBytes: layer.KeyframeBytes})
+		if layer.Codec != 0 {
+			sender.Layers[len(sender.Layers)-1].Codec = layer.Codec.String()
+		}
 	}
 	for _, warning := range stats.Warnings {
 		sender.Warnings = append(sender.Warnings, warning.Text)

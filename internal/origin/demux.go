@@ -63,7 +63,7 @@ func (d *demux) route(now mono.Time, header *rtp.Header, padding bool) (source, 
 		}
 		found.replaced = old.heard != 0
 	}
-	if (found.track == media.Audio) != (input == d.audio) {
+	if (found.track == media.Audio) != (input == d.audio) || input != d.audio && d.video.Layer(int(found.track)).Codec != input.Codec {
 		return source{}, false
 	}
 	bindings[found.track] = binding{header.SSRC, now}
@@ -96,15 +96,14 @@ func (d *demux) transportCC(header *rtp.Header) []byte {
 }
 
 // inputOf goes by the payload type, and by the SSRC where both lines have the same one.
-func (d *demux) inputOf(header *rtp.Header) *offer.Input {
-	video := d.video != nil && d.video.Carries(header.PayloadType)
-	switch {
-	case d.audio != nil && d.audio.Carries(header.PayloadType) && (!video || announced(d.audio, header.SSRC, false) >= 0):
-		return d.audio
-	case video:
-		return d.video
+func (d *demux) inputOf(header *rtp.Header) (video *offer.Input) {
+	if d.video != nil {
+		video = d.video.With(header.PayloadType)
 	}
-	return nil
+	if d.audio != nil && d.audio.With(header.PayloadType) != nil && (video == nil || announced(d.audio, header.SSRC, false) >= 0) {
+		return d.audio
+	}
+	return video
 }
 
 // identify places a new SSRC by its rid, by the offer's list of sources, or as the only layer.

@@ -116,7 +116,8 @@ func (s SenderStats) offAir() int {
 
 // TrackStats describes a layer, or the audio.
 type TrackStats struct {
-	Name             string // the rid, or else the layer's place in the offer
+	Name             string      // the rid, or else the layer's place in the offer
+	Codec            media.Codec // zero unless the sender has several
 	Width, Height    int
 	Bitrate          int // bit/s
 	Keyframes        uint64
@@ -179,7 +180,9 @@ func (s *sender) review(now mono.Time) {
 			Name: s.nameOf(t.slot), Width: int(t.width), Height: int(t.height),
 			Bitrate: t.rate.measure(now, ratePeriod), Keyframes: t.keyframes, KeyframeBytes: t.keyframeSize, Stats: t.assembler.Stats(),
 		}
-		figures.Skipped += t.dropped
+		if figures.Skipped += t.dropped; t.codecs != 0 {
+			figures.Codec = s.demux.video.Layer(int(t.slot)).Codec
+		}
 		stats.Repairs += figures.Repaired
 		if t.slot != media.Audio {
 			figures.KeyframeInterval = s.gate.Interval(t.slot)

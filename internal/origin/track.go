@@ -34,7 +34,8 @@ const (
 // upTrack takes one layer, or the audio, from packets to the timeline.
 type upTrack struct {
 	slot      media.TrackID
-	layers    uint8 // that the sender offered
+	layers    uint8        // that the sender offered in its codec
+	codecs    media.Codecs // as in media.Frame
 	assembler *assemble.Assembler
 	format    codec.Format
 	recutter  codec.Recutter
@@ -236,7 +237,7 @@ func (t *upTrack) discard(now mono.Time) {
 
 func (t *upTrack) pass(now mono.Time, c candidate) {
 	frame := c.frame
-	frame.Track, t.yield.frame, t.yield.refused = t.slot, now, false
+	frame.Track, frame.Codecs, t.yield.frame, t.yield.refused = t.slot, t.codecs, now, false
 	key := frame.Key && t.slot != media.Audio
 	if key {
 		t.width, t.height, t.keyframeSize = frame.Width, frame.Height, frame.Size()

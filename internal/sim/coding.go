@@ -40,12 +40,20 @@ type coding interface {
 	peek(payload []byte) (picture, bool)
 }
 
-// coding returns H.264 for a stream with temporal levels, whose headers are the simpler to write.
-func (s stream) coding() coding {
-	if s.disposable > 0 {
+// codingOf returns H.264 for the first of two ladders, and for a stream with temporal levels, whose headers are the simpler to write.
+func (s stream) codingOf(layer int) coding {
+	if (s.disposable > 0 || s.twoLadders) && layer < media.MaxLayers {
 		return asH264{middle: s.middle > 0}
 	}
 	return asVP8{}
+}
+
+// codingIn returns the coding that a viewer reads a codec with.
+func (s stream) codingIn(codec media.Codec) coding {
+	if codec == media.VP8 {
+		return asVP8{}
+	}
+	return s.codingOf(0)
 }
 
 // asVP8 makes a frame of a keyframe's header, or as many bytes of a delta; its picture; filling; and a checksum.
@@ -59,8 +67,8 @@ func (c asVP8) pack(p picture, size int, _ uint8) [][]byte {
 	frame := make([]byte, max(size, pictureEnd+crc32.Size)-crc32.Size)
 	if frame[0] = 1; p.key {
 		copy(frame, "\x00\x00\x00\x9d\x01\x2a")
-		binary.LittleEndian.PutUint16(frame[6:], 320<<p.layer)
-		binary.LittleEndian.PutUint16(frame[8:], 180<<p.layer)
+		binary.LittleEndian.PutUint16(frame[6:], 320<<(p.layer%media.MaxLayers))
+		binary.LittleEndian.PutUint16(frame[8:], 180<<(p.layer%media.MaxLayers))
 	}
 	binary.BigEndian.PutUint32(frame[numberAt:], p.number)
 	frame[layerAt] = p.layer

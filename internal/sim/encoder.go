@@ -79,7 +79,7 @@ func (e *encoder) encode(p picture, size int, s stream) [][]byte {
 		}
 		size = int(2 * share * float64(size))
 	}
-	payloads := s.coding().pack(p, size, e.references)
+	payloads := s.codingOf(int(p.layer)).pack(p, size, e.references)
 	if e.last = p; !p.disposable {
 		e.references++
 	}

@@ -54,7 +54,7 @@ func (w *world) takeSecond() second {
 		}
 		if frames := v.framesIn(last); len(frames) > 0 {
 			s.frames += len(frames)
-			s.layers[frames[len(frames)-1].layer]++
+			s.layers[frames[len(frames)-1].layer%media.MaxLayers]++
 			s.edges[slices.Index(w.edges, w.edge(v.edgeAt(s.at)))].viewers++
 		}
 	}

@@ -55,6 +55,7 @@ type Line struct {
 	Extensions []string
 	Source     Source
 	RIDs       []string // simulcast layers, in an offer to send
+	RIDTypes   []uint8  // their payload types, if those differ
 	Deaf       bool     // in an offer to send: the sender takes no keyframe requests
 
 	header, codecs string // what an offer says of the fields above, if it has been written
@@ -198,8 +199,12 @@ func (w *sdpWriter) sending(line Line, name string, mid int) {
 			w.line("a=ssrc:%[1]d cname:%[2]s\r\na=ssrc:%[1]d msid:%[2]s track%d", ssrc, name, mid)
 		}
 	}
-	for _, rid := range line.RIDs {
-		w.line("a=rid:%s send", rid)
+	for i, rid := range line.RIDs {
+		if line.RIDTypes == nil {
+			w.line("a=rid:%s send", rid)
+		} else {
+			w.line("a=rid:%s send pt=%d", rid, line.RIDTypes[i])
+		}
 	}
 	if len(line.RIDs) > 0 {
 		w.line("a=simulcast:send %s", strings.Join(line.RIDs, ";"))

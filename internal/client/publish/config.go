@@ -45,8 +45,9 @@ type Config struct {
 
 // Layer describes one video layer.
 type Layer struct {
-	RID      string // its name, if there are several
-	NoRepair bool   // ignore NACKs
+	RID      string      // its name, if there are several
+	Codec    media.Codec // if not the stream's. Each codec may have media.MaxLayers
+	NoRepair bool        // ignore NACKs
 	// These four give the lab's senders the faults of real ones.
 	NoisyRepair bool                      // answer NACKs with random bytes
 	NoReports   bool                      // send no sender reports
@@ -77,10 +78,18 @@ var validRID = regexp.MustCompile(`^[A-Za-z0-9_-]{1,9}$`)
 func (c *Config) validate() error {
 	switch {
 	case len(c.Layers) == 0 && c.Audio:
-	case c.Codec != media.H264 && c.Codec != media.VP8:
-		return errors.New("the video codec must be H264 or VP8")
-	case len(c.Layers) < 1 || len(c.Layers) > media.MaxLayers:
-		return fmt.Errorf("a stream has 1 to %d layers, not %d", media.MaxLayers, len(c.Layers))
+	case len(c.Layers) < 1 || len(c.Layers) > media.VideoTracks:
+		return fmt.Errorf("a stream has 1 to %d layers, not %d", media.VideoTracks, len(c.Layers))
+	}
+	layers := map[media.Codec]int{}
+	for _, layer := range c.Layers {
+		codec := c.codecOf(layer)
+		if codec != media.H264 && codec != media.VP8 {
+			return errors.New("the video codec must be H264 or VP8")
+		}
+		if layers[codec]++; layers[codec] > media.MaxLayers {
+			return fmt.Errorf("a stream has 1 to %d layers in each codec, and %v has more", media.MaxLayers, codec)
+		}
 	}
 	rids := c.rids()
 	for i, rid := range rids {
@@ -91,9 +100,12 @@ func (c *Config) validate() error {
 	return nil
 }
 
+func (c *Config) codecOf(layer Layer) media.Codec { return cmp.Or(layer.Codec, c.Codec) }
+
 // vouchesForMarkers reports whether the URL is to say markers=exact.
 func (c *Config) vouchesForMarkers() bool {
-	return c.Codec == media.H264 && !c.UnstatedMarkers && !slices.ContainsFunc(c.Layers, func(l Layer) bool { return l.Marks != nil })
+	hasH264 := c.Codec == media.H264 || slices.ContainsFunc(c.Layers, func(l Layer) bool { return l.Codec == media.H264 })
+	return hasH264 && !c.UnstatedMarkers && !slices.ContainsFunc(c.Layers, func(l Layer) bool { return l.Marks != nil })
 }
 
 // rids returns the layers' names, or nothing for a lone layer, which is signalled by its SSRC.
@@ -108,10 +120,20 @@ func (c *Config) rids() (rids []string) {
 
 // offer returns the lines of a new offer: video and then audio, as far as the stream has them.
 func (c *Config) offer() (lines []dial.Line) {
-	const videoType, repairType, audioType = 96, 97, 111
-	video := dial.Line{Send: true, Deaf: c.Deaf, RIDs: c.rids(), Formats: []dial.Format{
-		{Name: c.Codec.String(), Parameters: c.parameters(), PayloadType: videoType, RTX: repairType},
-	}}
+	const firstVideoType, audioType = 96, 111
+	video := dial.Line{Send: true, Deaf: c.Deaf, RIDs: c.rids()}
+	for _, layer := range c.Layers {
+		codec := c.codecOf(layer)
+		i := slices.IndexFunc(video.Formats, func(f dial.Format) bool { return f.Codec() == codec })
+		if i < 0 {
+			i = len(video.Formats)
+			video.Formats = append(video.Formats, dial.Format{Name: codec.String(), Parameters: c.parameters(codec), PayloadType: firstVideoType + uint8(2*i), RTX: firstVideoType + uint8(2*i+1)})
+		}
+		video.RIDTypes = append(video.RIDTypes, video.Formats[i].PayloadType)
+	}
+	if len(video.Formats) == 1 {
+		video.RIDTypes = nil
+	}
 	if video.RIDs == nil {
 		video.Source = newSource()
 	} else {
@@ -131,8 +153,8 @@ func (c *Config) offer() (lines []dial.Line) {
 
 // parameters returns the video format's a=fmtp. Servers do not decode, so the
 // profile that every one of them accepts stands for whichever is sent.
-func (c *Config) parameters() string {
-	if c.Codec != media.H264 {
+func (c *Config) parameters(codec media.Codec) string {
+	if codec != media.H264 {
 		return ""
 	}
 	parameters, separator := "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f", ";sprop-parameter-sets="

@@ -52,12 +52,12 @@ func newSession(config *Config, offer []dial.Line, answer *dial.Answer, w wire) 
 		wire: w, observer: config.Observer, name: rand.Text(), began: time.Now(),
 		layers: len(config.Layers), buffer: make([]byte, 0, udp.MaxDatagram),
 	}
-	line, format, ok := accepted(answer, config.Codec)
-	if !ok && s.layers > 0 {
-		return nil, fmt.Errorf("%w: its answer has no %v", ErrNotAccepted, config.Codec)
-	}
-	mid, rid, repairedRID := line.Extension(dial.MidURI), line.Extension(dial.RIDURI), line.Extension(dial.RepairedRIDURI)
 	for _, layer := range config.Layers {
+		line, format, ok := accepted(answer, config.codecOf(layer))
+		if !ok {
+			return nil, fmt.Errorf("%w: its answer has no %v", ErrNotAccepted, config.codecOf(layer))
+		}
+		mid, rid, repairedRID := line.Extension(dial.MidURI), line.Extension(dial.RIDURI), line.Extension(dial.RepairedRIDURI)
 		t := newTrack(layer, offer[0].Source, format, videoClock)
 		if s.layers > 1 {
 			if rid == 0 || !slices.Contains(line.RIDs, layer.RID) {

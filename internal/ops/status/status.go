@@ -184,4 +184,6 @@ type Layer struct {
 	Bitrate int `json:"bitrate"` // bit/s
 	// KeyframeBytes is the size of its latest keyframe. It is zero if the origin is of a release that does not say.
 	KeyframeBytes int `json:"keyframe_bytes"`
+	// Codec is set if the sender has layers in several.
+	Codec string `json:"codec,omitempty"`
 }

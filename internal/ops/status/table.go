@@ -89,7 +89,7 @@ func (n Node) writeRow(w io.Writer) {
 func (s Sender) writeRow(w io.Writer) {
 	var layers []string
 	for _, layer := range s.Layers {
-		text := fmt.Sprintf("%dx%d %d kbit/s", layer.Width, layer.Height, layer.Bitrate/1000)
+		text := strings.TrimSpace(fmt.Sprintf("%s %dx%d %d kbit/s", layer.Codec, layer.Width, layer.Height, layer.Bitrate/1000))
 		if layer.KeyframeBytes > 0 && layer.Bitrate > 0 { // at its own rate, which is also how long a full link takes to carry everybody's copy
 			text += fmt.Sprintf(" (keyframe %d ms)", 8000*layer.KeyframeBytes/layer.Bitrate)
 		}

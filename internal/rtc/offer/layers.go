@@ -15,7 +15,7 @@ type SSRCPair struct {
 }
 
 // maxSSRCs bounds the search for a line's sources: each layer may have a repair and an FEC source.
-const maxSSRCs = 3 * media.MaxLayers
+const maxSSRCs = 3 * media.VideoTracks
 
 // readLayers finds how the packets of the input's layers are told apart.
 func (in *Input) readLayers(d *description, s *section) (err error) {
@@ -34,7 +34,7 @@ func (in *Input) readLayers(d *description, s *section) (err error) {
 }
 
 func tooManyLayers() error {
-	return badOffer("the offer sends more than %d simulcast layers; turn some off in the encoder", media.MaxLayers)
+	return badOffer("the offer sends more than %d simulcast layers in one codec, or %d in all; turn some off in the encoder", media.MaxLayers, media.VideoTracks)
 }
 
 // rids returns the layers of "a=simulcast:send a;b,c;~d" (RFC 8853): the first
@@ -52,7 +52,7 @@ func (s *section) rids() ([]string, error) {
 		switch {
 		case !isToken(rid) || slices.Contains(rids, rid):
 			return nil, badOffer("a=simulcast has an invalid or repeated rid %.20q", rid)
-		case len(rids) == media.MaxLayers:
+		case len(rids) == media.VideoTracks:
 			return nil, tooManyLayers()
 		}
 		rids = append(rids, strings.Clone(rid))
@@ -91,7 +91,7 @@ func (s *section) sources() ([]SSRCPair, error) {
 			pairs = append(pairs, SSRCPair{ssrc, repairs[ssrc]})
 		}
 	}
-	if len(pairs) > media.MaxLayers {
+	if len(pairs) > media.VideoTracks {
 		return nil, tooManyLayers()
 	}
 	return pairs, nil

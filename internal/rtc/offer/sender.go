@@ -1,6 +1,7 @@
 package offer
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -26,7 +27,7 @@ type Sender struct {
 type Input struct {
 	Format
 	Extensions Extensions
-	// RIDs names the simulcast layers in the offer's order, which says nothing of their quality.
+	// RIDs names the simulcast layers by slot, which says nothing of their quality.
 	RIDs []string
 	// SSRCs holds the sources that the offer announces. With RIDs there may be none.
 	SSRCs []SSRCPair
@@ -36,6 +37,9 @@ type Input struct {
 	ReducedSize bool
 	// Heartbeat is set if the line has the flag sdp.Heartbeat.
 	Heartbeat bool
+
+	mixed       []*Input // by slot, if the layers are in several codecs. The fields above are then the first's
+	offeredRIDs []string // in the offer's order, likewise
 }
 
 // Extensions holds header extension ids from 1 to 14, or zero for none.
@@ -66,17 +70,12 @@ func ParseSender(text string) (*Sender, error) {
 	sender.Remote.Brittle = strings.HasPrefix(d.origin, "FFmpeg ")
 	if sender.Audio != nil && len(sender.Audio.SSRCs) == 0 {
 		for _, input := range []*Input{sender.Video, sender.OtherVideo} {
-			if kind := sender.Audio.PayloadType; input != nil && input.Carries(kind) {
+			if kind := sender.Audio.PayloadType; input != nil && input.With(kind) != nil {
 				return nil, badOffer("the offer gives video and sound the same payload type, %d, and names no SSRC for the sound; give it another", kind)
 			}
 		}
 	}
 	return sender, nil
-}
-
-// Carries reports whether a payload type is the input's, or that of its repairs.
-func (input *Input) Carries(payloadType uint8) bool {
-	return payloadType == input.PayloadType || payloadType != 0 && payloadType == input.RTXPayloadType
 }
 
 // take makes s one of the sender's inputs if it sends, and returns its place in the answer.
@@ -117,7 +116,15 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 	if input.ParameterSets, err = parameterSets(chosen.parameters); err != nil {
 		return result, err
 	}
-	if err = input.readLayers(d, s); err != nil || !hasOther {
+	if err = input.readLayers(d, s); err != nil {
+		return result, err
+	}
+	mixed, err := input.readCodecs(s, chosen)
+	if mixed != nil {
+		result.formats = mixed
+		settleTransportCC(transportCC, mixed)
+	}
+	if err = cmp.Or(err, input.checkLadders()); err != nil || mixed != nil || !hasOther {
 		return result, err
 	}
 	sender.OtherVideo = new(*input)
@@ -154,11 +161,6 @@ func (sender *Sender) Answer(local transport.Local) string {
 		w.extension(input.Extensions.RID, sdp.RIDURI)
 		w.extension(input.Extensions.RepairedRID, sdp.RepairedRIDURI)
 		w.extension(input.Extensions.TransportCC, sdp.TransportCCURI)
-		for _, rid := range input.RIDs {
-			w.line("a=rid:%s recv", rid)
-		}
-		if len(input.RIDs) > 0 {
-			w.line("a=simulcast:recv %s", strings.Join(input.RIDs, ";"))
-		}
+		w.layers(input)
 	})
 }
