@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/report"
 	"spillway.example/spillway/lab/run"
 	"spillway.example/spillway/lab/scenario"
+	"spillway.example/spillway/lab/shaper"
 )
 
 // scenarioFlags choose a scenario. Every part of one run must be given the same.
@@ -61,6 +63,7 @@ type runCommand struct {
 	reportFlag
 	binaryFlag
 	UpgradeTo string `placeholder:"FILE" type:"existingfile" help:"The spillway program that an upgrade among the faults starts. By default the same as --binary."`
+	Isolated  bool   `hidden:"" help:"This process was started in a network namespace of its own."`
 }
 
 func (c *runCommand) Run(ctx context.Context) error {
@@ -84,10 +87,21 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var network *shaper.Network
+	if c.Isolated {
+		if network, err = shaper.Open(); err != nil {
+			return err
+		}
+		defer network.Close()
+	} else if s.Fleet.EdgeLink.Rate > 0 {
+		return c.runIsolated(ctx, self)
+	}
 	audience := []string{
 		self, "audience", c.Scenario, fmt.Sprint("--viewers=", s.Viewers), fmt.Sprint("--seed=", s.Seed), fmt.Sprint("--duration=", s.Duration), fmt.Sprint("--offload=", s.Offload),
 	}
-	r, err := run.Whole(ctx, s, run.Local{AudienceCommand: audience, Binary: c.Binary, UpgradeTo: c.UpgradeTo, Logs: filepath.Join(c.Report, "logs"), Progress: os.Stderr})
+	r, err := run.Whole(ctx, s, run.Local{
+		AudienceCommand: audience, Binary: c.Binary, UpgradeTo: c.UpgradeTo, Network: network, Logs: filepath.Join(c.Report, "logs"), Progress: os.Stderr,
+	})
 	if err != nil {
 		return err
 	}
@@ -95,6 +109,21 @@ func (c *runCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return c.judge(s, r)
+}
+
+// runIsolated repeats the command in a network namespace of its own, since a process cannot move into one.
+func (c *runCommand) runIsolated(ctx context.Context, self string) error {
+	cmd := shaper.Isolated(ctx, self, slices.Concat(os.Args[1:], []string{"--isolated", "--binary=" + c.Binary})...)
+	cmd.Stdout, cmd.Stderr = os.Stdout, os.Stderr
+	cmd.Cancel = func() error { return cmd.Process.Signal(os.Interrupt) } // it has nodes to stop
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("an edge_link needs a user and network namespace: %w", err)
+	}
+	err := cmd.Wait()
+	if status := cmd.ProcessState.ExitCode(); status > 0 {
+		return exitStatus(status)
+	}
+	return err
 }
 
 type checkCommand struct {

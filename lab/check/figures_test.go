@@ -13,6 +13,25 @@ import (
 	"spillway.example/spillway/lab/synth"
 )
 
+func TestCleanViewersAreCountedAgainstTheLinksThatSurvive(t *testing.T) {
+	const rate = 1_000_000
+	w := newWorld()
+	w.fleet.Edges, w.fleet.Seats, w.fleet.LinkRate = 3, 3, rate
+	w.kill("edge-1", 150)
+	for name, bytes := range map[string]int64{"edge-1": rate / 8, "edge-2": rate / 8, "edge-3": rate / 16} {
+		w.nodes = append(w.nodes, record.Node{Name: name, Role: "edge", LinkSent: slices.Repeat(record.Series{bytes}, 30), LinkOverflows: 2})
+	}
+	w.seat().play(high, 0, 150).move(156, "edge-2").play(high, 160, lastFrame)
+	w.join(0, check.Profile{}).move(0, "edge-3").play(low, 0, lastFrame)
+	v := w.judge()
+
+	for name, want := range map[string]float64{"clean_per_gbit": 500, "link_in_use": 0.75, "link_overflows": 6} {
+		if got := figure(t, v, name); math.Abs(got-want) > 1e-6 {
+			t.Errorf("%s is %v, want %v", name, got, want)
+		}
+	}
+}
+
 func TestFigures(t *testing.T) {
 	w := newWorld()
 	w.fleet.EdgeCores = 1

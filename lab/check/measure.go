@@ -63,6 +63,7 @@ func (t *trial) measure(v *Verdict, taints []Taint) readings {
 	t.measureNodes(r)
 	t.measureStreams(r)
 	t.measureLoad(r, v.Timeline.Joins)
+	t.measureLinks(r, v.Timeline.Joins)
 	t.measureBalance(r)
 	t.measureClocks(r)
 	return r
@@ -70,16 +71,12 @@ func (t *trial) measure(v *Verdict, taints []Taint) readings {
 
 func (t *trial) measureViewers(r readings, v *Verdict) {
 	var clean, full, measured, shown, shares, dark float64
-	var present record.Series
 	for _, g := range v.Groups {
 		clean += float64(g.Clean)
 		r.raise("frozen_worst_group", g.Frozen)
 	}
 	for i := range t.Viewers {
 		viewer := &t.Viewers[i]
-		for at := viewer.From/record.Second*record.Second + record.Second; at <= viewer.To; at += record.Second {
-			present.Add(at, 1)
-		}
 		_, pictured := firstFrame(viewer)
 		dark += oneIf(!pictured)
 		r.raise("behind_max", float64(furthestBehind(viewer)))
@@ -98,8 +95,7 @@ func (t *trial) measureViewers(r readings, v *Verdict) {
 	r.ratio("clean_admitted", clean, tried-refused)
 	r.ratio("bitrate", shares, shown)
 	r.ratio("full_bitrate", full, measured)
-	// With churn more viewers try than ever watch together, so count the clean share of the largest crowd.
-	r.ratio("clean_per_core", r["clean"]*float64(present.Peak()), float64(t.coresGiven()))
+	r.ratio("clean_per_core", t.cleanAtOnce(r), float64(t.coresGiven()))
 
 	var all record.GroupTally
 	for _, g := range t.Tally.Groups {

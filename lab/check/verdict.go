@@ -23,6 +23,7 @@ type Fleet struct {
 	SharedCores            bool // all edges of a machine were given the same ones
 	Migrates               bool // the edges were told to back up each other's sessions
 	EdgeRate               int  // of each edge's link, in bit/s; zero if it has no known limit
+	LinkRate               int  // the same, whether or not the edges were told of it
 	// StatedPackets is the share of the packets of each edge's path that the edge was told it may use; zero if it was told nothing.
 	StatedPackets float64
 	// JoinRate is how many viewers a second each edge's path is declared to admit while others are queued; zero if it has no limit.

@@ -137,6 +137,9 @@ type Node struct {
 	RepairsSoFar Series `json:"repairs_so_far,omitempty"`
 	// Carried is what an edge said, now and then, of the streams that it takes. That is no evidence either.
 	Carried []Carriage `json:"carried,omitempty"`
+	// LinkSent is the bytes that the kernel passed on an edge's shaped link, and LinkOverflows the sends that it dropped there.
+	LinkSent      Series `json:"link_sent,omitempty"`
+	LinkOverflows int64  `json:"link_overflows,omitempty"`
 	// IdleBytes is what the lab's links brought an edge at which nobody watches.
 	IdleBytes Series `json:"idle_bytes,omitempty"`
 }

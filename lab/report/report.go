@@ -67,6 +67,9 @@ func describe(s *scenario.Scenario, fleet string) []string {
 	if s.Fleet.EdgeRate > 0 {
 		fleet += fmt.Sprintf(", rate per edge %v", s.Fleet.EdgeRate)
 	}
+	if rate := s.Fleet.EdgeLink.Rate; rate > 0 {
+		fleet += fmt.Sprintf(", links shaped to %v", rate)
+	}
 	if s.Fleet.EdgePackets > 0 {
 		fleet += fmt.Sprintf(", packets a second per edge %d", s.Fleet.EdgePackets)
 	}

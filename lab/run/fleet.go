@@ -18,6 +18,7 @@ import (
 	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/scenario"
+	"spillway.example/spillway/lab/shaper"
 )
 
 const (
@@ -30,7 +31,8 @@ type fleet struct {
 	*launch.Fleet
 	nodes     map[string]*node
 	network   *network
-	edgeCores []int // those that are kept for edges
+	shaped    *shaper.Network // if the edges have shaped links
+	edgeCores []int           // those that are kept for edges
 	unpin     func()
 	logs      []io.Closer
 	// With HTTPS, keyFile holds the edges' certificate and key, and roots trusts it.
@@ -66,6 +68,9 @@ func startFleet(ctx context.Context, s *scenario.Scenario, local Local) (*fleet,
 func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) error {
 	if err := os.MkdirAll(local.Logs, 0o755); err != nil {
 		return err
+	}
+	if shaped := local.Network; shaped != nil {
+		local.NAT = NAT{Inside: shaped.Inside, Outside: shaped.Outside}
 	}
 	reach := s.Reach()
 	for _, n := range f.Nodes {
@@ -111,6 +116,9 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		}
 	}
 	if err := f.network.lay(s, f.Fleet); err != nil {
+		return err
+	}
+	if err := f.shapeLinks(s.Fleet.EdgeLink, local.Network); err != nil {
 		return err
 	}
 	if err := f.pin(s.Fleet.EdgeCores, s.Fleet.EdgesShareCores); err != nil {

@@ -69,6 +69,7 @@ func (p *play) run(parent context.Context) (*record.Record, error) {
 	}
 	if p.fleet != nil {
 		tasks.Go(func() error { p.fleet.meter(ctx, p.start); return nil })
+		tasks.Go(func() error { return p.fleet.followLinks(ctx, p.start) })
 		tasks.Go(func() error { p.fleet.followRepairs(ctx, p.start); return nil })
 	}
 	if p.load != nil {
@@ -110,7 +111,8 @@ func (p *play) account(ctx context.Context, r *record.Record, cpu time.Duration)
 		} else {
 			r.Parts = append(r.Parts, record.Part{Name: "nodes", Lag: p.tardy})
 		}
-		r.Merge(&record.Record{Nodes: p.fleet.accounts(ctx), Parts: p.fleet.network.health()})
+		nodes := p.fleet.accounts(ctx)
+		r.Merge(&record.Record{Nodes: nodes, Parts: p.fleet.network.health(), Tally: record.Tally{PathLoad: pathLoads(p.scenario.Fleet.EdgeLink, nodes)}})
 	}
 	r.Parts[0].Cores = cpu.Seconds() / time.Since(p.start).Seconds() // the first part stands for the process
 }

@@ -20,6 +20,7 @@ import (
 	"spillway.example/spillway/lab/audience"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/scenario"
+	"spillway.example/spillway/lab/shaper"
 )
 
 const (
@@ -37,6 +38,9 @@ type Local struct {
 	Logs     string    // a directory for the nodes' logs
 	Progress io.Writer // takes a line every few seconds, and one for each fault
 	NAT      NAT       // in front of the edges' media ports; the zero value is none
+
+	// Network is the namespace in which this process runs. Only a scenario with an edge_link needs one.
+	Network *shaper.Network
 
 	// AudienceCommand begins the command line that plays the same scenario's audience. Only a scenario with several audience processes needs it.
 	AudienceCommand []string

@@ -41,6 +41,8 @@ type Fleet struct {
 	EdgePackets int `yaml:"edge_packets"`
 	// EdgePath lies between each edge and its viewers. The edge is not told of it.
 	EdgePath audience.Bottleneck `yaml:"edge_path"`
+	// EdgeLink is a real shaper on what each edge sends its viewers.
+	EdgeLink EdgeLink `yaml:"edge_link"`
 	// IdleEdge puts the last edge in a zone where nobody watches, and measures what it receives.
 	IdleEdge bool `yaml:"idle_edge"`
 	// Zones are dealt out in turn to the nodes of each tier.
@@ -55,6 +57,16 @@ type Fleet struct {
 
 	homes map[string]*Machine // by node, if there is a list of machines
 }
+
+// EdgeLink is a link that the kernel holds to a rate.
+type EdgeLink struct {
+	Rate   link.Rate     `yaml:"rate"`
+	Queue  time.Duration `yaml:"queue"`  // the longest that a packet may wait
+	Stated bool          `yaml:"stated"` // the edge is told of the rate, as by EdgeRate
+}
+
+// LinkRate returns the speed of each edge's link, whether or not the edge is told of it, or zero if it has no limit.
+func (f Fleet) LinkRate() link.Rate { return cmp.Or(f.EdgeLink.Rate, f.EdgePath.Rate, f.EdgeRate) }
 
 // OwnNames are the names of a fleet's nodes, in the tiers where they are not the lab's.
 type OwnNames struct {
@@ -94,7 +106,7 @@ func (f Fleet) declaredJoins() (joins float64) {
 	if f.Doors > 0 {
 		perMbit, perPacket = 2, 0.005
 	}
-	byBits := perMbit * float64(cmp.Or(f.EdgeRate, f.EdgePath.Rate)) / float64(link.Mbit)
+	byBits := perMbit * float64(cmp.Or(f.EdgeRate, f.LinkRate())) / float64(link.Mbit)
 	byPackets := perPacket * float64(cmp.Or(f.EdgePackets, f.EdgePath.Packets))
 	return min(cmp.Or(byBits, byPackets), cmp.Or(byPackets, byBits))
 }

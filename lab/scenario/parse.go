@@ -18,6 +18,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/senders"
 	"spillway.example/spillway/scenarios"
 )
@@ -32,6 +33,7 @@ type Overrides struct {
 	Offload    *bool          `help:"Whether viewers' sockets take segmented sends whole (UDP_GRO)." negatable:""`
 	EdgeCores  *int           `help:"Pin each edge to this many cores of its own; 0 pins nothing."`
 	EdgeShards *int           `help:"Give each edge this many shards and pin nothing, so that it shares all cores with the audience."`
+	LinkMbit   *int           `help:"Shape the scenario's edge_link to this many Mbit/s."`
 	Machines   string         `placeholder:"FILE" help:"Spread the scenario over this list of machines, which sets the size of its fleet."`
 }
 
@@ -101,6 +103,9 @@ func (o Overrides) apply(s *Scenario) {
 	s.Duration = *cmp.Or(o.Duration, &s.Duration)
 	s.Seed = *cmp.Or(o.Seed, &s.Seed)
 	s.Offload = *cmp.Or(o.Offload, &s.Offload)
+	if o.LinkMbit != nil {
+		s.Fleet.EdgeLink.Rate = link.Rate(*o.LinkMbit) * link.Mbit
+	}
 	if o.EdgeCores != nil || o.EdgeShards != nil { // either replaces both
 		s.Fleet.EdgeCores, s.Fleet.EdgeShards = *cmp.Or(o.EdgeCores, new(0)), *cmp.Or(o.EdgeShards, new(0))
 	}
@@ -109,6 +114,9 @@ func (o Overrides) apply(s *Scenario) {
 func (s *Scenario) fillDefaults() {
 	f, own := &s.Fleet, s.Fleet.OwnNames
 	f.Origins, f.Relays, f.Edges = cmp.Or(len(own.Origins), f.Origins), cmp.Or(len(own.Relays), f.Relays), cmp.Or(len(own.Edges), f.Edges)
+	if f.EdgeLink.Stated {
+		f.EdgeRate = f.EdgeLink.Rate
+	}
 	if len(s.Senders) == 0 {
 		s.Senders = senders.Tidewater()
 	}

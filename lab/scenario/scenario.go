@@ -118,7 +118,7 @@ func (s *Scenario) Claims(r *record.Record) check.Fleet {
 	f := s.Fleet
 	return check.Fleet{
 		Origins: f.Origins, Relays: f.Relays, Edges: f.Edges,
-		Seats: s.SeatsPerEdge(), EdgeCores: f.EdgeCores, EdgeRate: int(f.EdgeRate), JoinRate: f.declaredJoins(), StatedPackets: f.statedPackets(),
+		Seats: s.SeatsPerEdge(), EdgeCores: f.EdgeCores, EdgeRate: int(f.EdgeRate), LinkRate: int(f.LinkRate()), JoinRate: f.declaredJoins(), StatedPackets: f.statedPackets(),
 		SharedCores: f.EdgesShareCores, Reach: s.Reach(), Migrates: !f.NoMigration && slices.ContainsFunc(r.Parts, func(p record.Part) bool { return p.NotesBackups }),
 	}
 }

@@ -137,6 +137,12 @@ func (s *Scenario) validateFleet(at place) {
 		path.require(f.EdgePath.Limits() && f.EdgePath.Packets >= 0, "edge_path needs a rate, or packets a second")
 		path.report(link.Settings{Queue: f.EdgePath.Queue}.Validate())
 	}
+	if shaped := at.key("edge_link"); shaped.present || f.EdgeLink.Rate != 0 {
+		shaped.require(f.EdgeLink.Rate >= 10*link.Mbit, "edge_link needs a rate of 10Mbit or more")
+		shaped.require(s.Machines == nil && !f.EdgePath.Limits(), "edge_link needs the whole fleet on one machine, and cannot go with edge_path")
+		shaped.require(!f.EdgeLink.Stated || !at.key("edge_rate").present, "a stated edge_link is the edge_rate, so give only one")
+		shaped.report(link.Settings{Queue: f.EdgeLink.Queue}.Validate())
+	}
 	if f.Link != nil {
 		at.key("link").report(f.Link.Validate())
 	}

@@ -22,6 +22,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// Name is the device's.
+const Name = "card"
+
 // The card's own address, and that of the mirror.
 var (
 	Inside  = netip.MustParseAddr("10.79.0.1")
@@ -29,7 +32,6 @@ var (
 )
 
 const (
-	name        = "card"
 	queueLength = 1<<15 - 1 // the most that Linux allows: a keyframe for every viewer comes at once
 	pollGap     = 300_000   // ns
 
@@ -76,7 +78,7 @@ func (c *Card) open(queues int, segments bool) error {
 	if segments {
 		offloads |= unix.TUN_F_USO4 | unix.TUN_F_USO6
 	}
-	tap, _ := unix.NewIfreq(name) // the name is short enough
+	tap, _ := unix.NewIfreq(Name) // the name is short enough
 	tap.SetUint16(unix.IFF_TAP | unix.IFF_NO_PI | unix.IFF_VNET_HDR | unix.IFF_MULTI_QUEUE)
 	for range queues {
 		// The descriptor stays out of Go's poller, or each send would pay for waking a thread.
@@ -102,7 +104,7 @@ func bringUp() error {
 	cmd.Stdin = strings.NewReader(fmt.Sprintf(`link set lo up
 		link set %[1]s up arp off txqueuelen %[2]d
 		address add %[3]v/24 dev %[1]s
-	`, name, queueLength, Inside))
+	`, Name, queueLength, Inside))
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return fmt.Errorf("%w %s", err, output)
 	}
@@ -137,7 +139,7 @@ func (*Card) Check() error {
 		return err
 	}
 	devices, err := self.NetDev()
-	if drops := devices[name].TxDropped + devices[name].RxDropped; drops > 0 {
+	if drops := devices[Name].TxDropped + devices[Name].RxDropped; drops > 0 {
 		return fmt.Errorf("the stand-in card dropped %d packets", drops)
 	}
 	return err
