@@ -139,7 +139,10 @@ func zoneIsLostBesideNarrowLinks(w *world) {
 	began := now()
 	w.loseZone(1)
 	time.Sleep(10 * time.Second)
-	w.expectGaps(crowd.where(isStock), began, zoneLossGap, forever)
+	w.expect(crowd.where(isStock), 0, "had no video for over 3 s after the loss", func(v *watcher) bool {
+		gap := v.longestGap(since(began))
+		return gap.to-max(gap.from, began) > zoneLossGap
+	})
 }
 
 // edgeDiesInAZone takes one edge away. Its viewers stay in their zone, and then outlive that too.
