@@ -45,6 +45,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Two answers need a majority of the voters](answers-need-a-majority.md)
 - [Adjacent releases share a fleet](adjacent-releases.md)
 - [Zones that are far apart](far-zones.md)
+- [Sessions outlive their zone](lost-zones.md)
 - [A stream goes only where it is watched](subscriptions.md)
 - [Splitting the tree into parts](tree-split.md)
 - [Home edges](home-edges.md)

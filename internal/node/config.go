@@ -22,7 +22,7 @@ type Config struct {
 	Role     []string `default:"origin,edge" enum:"origin,relay,edge,packager,door" help:"One or more of origin, relay, edge and packager; or door, for a front door that carries no media."`
 	Name     string   `help:"Unique in the fleet (default: the host name)."`
 	Zone     string   `help:"Viewers and edges stay within their zone while it has room."`
-	ZoneOnly bool     `help:"Have this front door seat viewers only in its zone, and refuse them when that has no room."`
+	ZoneOnly bool     `help:"Have this front door seat viewers only in its zone, and refuse them when that has no room. An edge also keeps its backups there."`
 	Join     []string `placeholder:"HOST:PORT" help:"Gossip addresses of other nodes; any one that answers is enough."`
 	Voters   []string `placeholder:"HOST:PORT" help:"Gossip addresses of three or five nodes, the same at every node. They keep revocations, so a node that starts needs them, and a majority permits keyframe requests to senders with a priority (default: --join, or else this node alone)."`
 

@@ -24,13 +24,14 @@ func init() {
 	schedules["zone-is-cut-from-one"] = schedule{zoneIsCutFromOneOther, 6}
 	schedules["zone-only-is-cut-off"] = schedule{confinedZoneIsCutOff, 3}
 	schedules["outlive-zones"] = schedule{outliveZones, 12}
+	provoke("a-cut-off-zone-has-the-only-sender", zoneIsCutOffWithTheOnlySender, `had no video`, 3, longGap)
 }
 
 // zoneLossGap is the longest that the loss of its zone may stop a viewer's video.
 const zoneLossGap = 3 * time.Second
 
 // startZones starts two or three zones of edges. Otherwise the third has only a voter. The first two have an origin each, with a primary and a standby.
-func (w *world) startZones(changes ...func(*layout)) {
+func (w *world) startZones(changes ...func(*layout)) (standby *sender) {
 	homes := oneOf(w, []int{1, 1, 1, 2, 2}, []int{1, 1, 1, 2, 2, 3}, []int{1, 1, 2, 2, 3, 3})
 	l, _ := w.smallLayout(seats, len(homes))
 	l.origins, l.relays, l.sound, l.thinning, l.seats = 2, zoneCount, true, 1, 100
@@ -47,8 +48,9 @@ func (w *world) startZones(changes ...func(*layout)) {
 	for _, s := range w.servers() {
 		w.awaitReady(s, 20*time.Second)
 	}
-	w.publish("?origin=origin-2&priority=1&encoder=own")
+	standby = w.publish("?origin=origin-2&priority=1&encoder=own")
 	time.Sleep(4 * time.Second)
+	return standby
 }
 
 // seatIn seats viewers in a zone. Two in three are stock clients.
@@ -189,6 +191,16 @@ func zoneIsCutOffWithItsViewers(w *world) {
 	time.Sleep(8 * time.Second)
 	w.expectGaps(crowd.where(isStock), began, resumeWithin+w.skipped, resumeWithin+time.Second) // the heal changes the sender
 	w.expectLiveness(crowd)
+}
+
+// zoneIsCutOffWithTheOnlySender parts the first zone's nodes from all others, which have no sender. Viewers reach both sides.
+func zoneIsCutOffWithTheOnlySender(w *world) {
+	w.startZones().leave()
+	crowd, began := w.seatIn(1, 9).where(isStock), now()
+	w.divide(w.inZone(w.servers(), 1))
+	time.Sleep(10 * time.Second)
+	w.expectGaps(crowd, began, 8*time.Second, forever)
+	w.viewers = crowd
 }
 
 // zoneIsCutFromOneOther cuts the first zone from the second, and not from the third. Nobody moves.

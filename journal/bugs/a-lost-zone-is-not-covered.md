@@ -2,7 +2,7 @@
 
 Ids: N27 of f187c207
 
-State: open
+State: fixed
 
 Found by: `faults/far-zones`
 
@@ -15,4 +15,6 @@ Found by: `faults/far-zones`
 A model tester showed it with two zones under 1 ms apart, as history-15 of f187c207. There a backup in the other zone would not help. Each zone has a feed, and neither can tell the other's loss from a cut.
 So either the owner goes on alone or the backup does, and [the panel](../arbiters.md) favours the owner. With arbiters in a third zone it would help, at the cost of a round trip between zones in every stock client's join.
 
-**Test.** `TestKnownIssues/a-lost-zone-is-not-covered`.
+**Fix.** [The second backup is in another zone](../lost-zones.md), with a longer term. Two zones alone still cannot do that, and `status` says so.
+
+**Tests.** The schedules `zones-stock-clients` and `zone-is-lost`, and `faults/far-zones`.

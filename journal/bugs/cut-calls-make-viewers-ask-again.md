@@ -2,7 +2,7 @@
 
 Ids: N28 of f187c207
 
-State: open
+State: partly fixed
 
 Found by: `faults/door-cut-off`
 
@@ -15,6 +15,9 @@ An owner cannot know whether its last call arrived. So a session whose keys are 
 - Our clients' handshakes could wait for a backup's receipt, as stock clients' do. That slows every join, and these viewers would still have to ask again.
 - The judge could excuse such a move. That would be a weaker check.
 
-**Test.** `TestKnownIssues/cut-calls-make-viewers-ask-again`.
+**Fix.** A new session of our own clients enters its pacts only once one has been renewed since it connected. One that connects after the cut is so in no pact, and plays on.
+That alone changed nothing (3 such moves in `faults/door-cut-off`, against 2), because the backups then aborted its handshake. They now abort only stock clients'. The scenario passed its next run.
 
-A later run at full size had 2 such moves among 1,500 viewers, and kept every promise. No further fix was tried.
+**What is left.** The cut can fall between that renewal and the call with the session's keys, which is a tick later. The last call is always in doubt, so no rule closes that. It has no test, since it needs a cut within a few milliseconds.
+
+**Test.** The schedule `calls-are-cut-in-a-handshake`.

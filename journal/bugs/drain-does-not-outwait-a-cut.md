@@ -1,6 +1,6 @@
 # A drain ends stock sessions while their only other edge is cut off
 
-State: open
+State: fixed
 
 Found by: seed 27019 of the outside campaign, on real processes
 
@@ -9,8 +9,7 @@ Found by: seed 27019 of the outside campaign, on real processes
 **Cause.** The draining edge won the deaf one's sessions. It seats no session without a promise, and had no third edge to pass them to, so it ended them after 2 s (`standby.TakeOver`).
 It ended its own after waiting 3 s for a backup (`backupWait`).
 
-**Not tried.** A draining edge would have to seat inherited sessions, and keep all stock sessions for most of its 25 s. The last edge of a fleet that is being stopped must not wait like that.
+**Fix.** A draining edge seats a stock session that it inherits, if no other backup can take it. It keeps a stock session for up to 20 s while one of its other edges is silent.
+An edge that has drained is no longer a member, and one that has crashed refuses connections, so the last edge of a fleet that is being stopped waits no longer than before.
 
-**Test.** `TestKnownIssues/a-drain-does-not-outwait-a-cut` in `sim`, whose schedule shows it in 40 seeds of 40.
-
-**Review.** A model reviewer who did not write the change checked the long gap that this schedule was later allowed as a side effect. A session that has been ended always has one, and no schedule that must pass is affected.
+**Test.** The schedule `a-drain-while-the-backup-is-cut-off`, which failed in 40 seeds of 40.

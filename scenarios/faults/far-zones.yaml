@@ -1,7 +1,6 @@
 about: >
   Three zones are a round trip of 300 ms apart, with 1% loss, for media, calls and gossip alike. The relays of
   the third lose their parents for a while. Then the whole first zone is lost, with the origin that has the senders.
-  No backup covers that zone's sessions, which is a known issue.
 duration: 70s
 viewers: 300
 fleet: {origins: 2, relays: 6, edges: 6, zones: [a, b, c], zone_link: {delay: 150ms, loss: 1%}}

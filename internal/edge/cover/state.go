@@ -15,7 +15,9 @@ func (c *Cover) State(withSecrets bool) backup.State {
 	state := c.sender.Snapshot(c.plan.cut, c.Limits(), c.startCheck.answered)
 	state.Reports, state.Renewed, state.Renewal = c.conn.Counts().Reports, c.renewed, c.renewal
 	state.Planned, state.History, state.Overlap = c.HandOverPlanned(), history, overlap
-	state.Witnessed = c.witnessed()
+	if state.Witnessed = c.witnessed(); c.stage == appealing {
+		state.Generation-- // a lease may yet get through, and the viewer must not be able to back that backup too
+	}
 	state.Changes = c.changes.Load().Ages(mono.Now())
 	if withSecrets {
 		if secrets, err := c.conn.Secrets(); err == nil { // without them, the backup says why it cannot take over

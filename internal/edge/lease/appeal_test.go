@@ -17,8 +17,8 @@ type hearing struct {
 
 // appellant is one of the two edges.
 type appellant struct {
-	epoch      Epoch
-	reported   bool   // it has sent a sender report of that epoch
+	generation Generation
+	reported   bool   // it has sent a sender report of that generation
 	won        bool   // its limit is gone
 	from, next uint64 // it has sealed these indexes since its latest jump
 	last       uint64 // one that is on its way to the viewer
@@ -30,9 +30,9 @@ type appealFlaw uint8
 const (
 	keepsTheRules appealFlaw = iota
 	backupReportsOnProbation
-	backupIgnoresTheEpoch
+	backupIgnoresTheGeneration
 	ownerIgnoresTheIndex
-	ownerKeepsItsEpoch
+	ownerKeepsItsGeneration
 	ownerJumpsOnce
 	appealFlaws
 )
@@ -60,14 +60,14 @@ func (h hearing) successors(f appealFlaw) (all []hearing) {
 		step(func(h *hearing) { h.highest = max(h.highest, edge(h).last); h.viewer.Highest = uint16(h.highest) })
 		step(func(h *hearing) {
 			if e := edge(h); e.reported {
-				h.viewer.LastReport = uint32(e.epoch.Mark(1<<32) >> epochShift)
+				h.viewer.LastReport = uint32(e.generation.Mark(1<<32) >> generationShift)
 			}
 		})
 		step(func(h *hearing) { h.reports[side] = h.viewer })
 	}
 	step(func(h *hearing) {
-		if h.owner.reported = true; f != ownerKeepsItsEpoch {
-			h.owner.epoch = 1
+		if h.owner.reported = true; f != ownerKeepsItsGeneration {
+			h.owner.generation = 1
 		}
 	})
 	step(func(h *hearing) {
@@ -75,7 +75,7 @@ func (h hearing) successors(f appealFlaw) (all []hearing) {
 		if f == ownerIgnoresTheIndex {
 			heard.Highest = uint16(o.next - 1)
 		}
-		if o.reported && !o.won && heard.Backs(o.epoch, uint16(o.next)) {
+		if o.reported && !o.won && heard.Backs(o.generation, uint16(o.next)) {
 			if o.won, o.next = true, o.next+AppealJumps*Jump; f == ownerJumpsOnce {
 				o.next -= Jump
 			}
@@ -85,17 +85,17 @@ func (h hearing) successors(f appealFlaw) (all []hearing) {
 	step(func(h *hearing) { h.backup.reported = h.backup.won || f == backupReportsOnProbation })
 	step(func(h *hearing) {
 		b, heard := &h.backup, h.reports[1]
-		if f == backupIgnoresTheEpoch {
+		if f == backupIgnoresTheGeneration {
 			b.won = b.won || heard.Backs(1, uint16(b.next))
 		}
-		b.won = b.won || heard.Backs(b.epoch, uint16(b.next))
+		b.won = b.won || heard.Backs(b.generation, uint16(b.next))
 	})
 	return all
 }
 
 // hearAll returns whether some interleaving reuses an index, and whether each side can win.
 func hearAll(f appealFlaw) (reused, ownerCan, backupCan bool) {
-	first := hearing{owner: appellant{next: 1}, backup: appellant{from: Jump, next: Jump}, viewer: Testimony{LastReport: 1 << epochShift}}
+	first := hearing{owner: appellant{next: 1}, backup: appellant{from: Jump, next: Jump}, viewer: Testimony{LastReport: 1 << generationShift}}
 	seen, open := map[hearing]bool{first: true}, []hearing{first}
 	for ; len(open) > 0; open = open[1:] {
 		o, b := open[0].owner, open[0].backup

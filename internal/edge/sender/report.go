@@ -62,7 +62,7 @@ func (tx *Sender) Report(now mono.Time, conn interface{ WriteRTCP(compound []byt
 	if unheard {
 		tx.spend(copies)
 	}
-	clock, streams := tx.witness.epoch.Mark(ntp.At(now)), tx.streams[:1]
+	clock, streams := tx.witness.generation.Mark(ntp.At(now)), tx.streams[:1]
 	if all {
 		tx.reports.synced, streams = now, tx.streams
 	}

@@ -18,16 +18,16 @@ const unprompted = 100 * time.Millisecond
 
 // witness is what the viewer's reports on its main video have shown.
 type witness struct {
-	at        mono.Time // when it last backed this edge
-	epoch     lease.Epoch
-	probation bool // no sender report may be sent until the viewer has backed this edge
-	backed    bool // it has, in this epoch
-	regular   bool // and it reports without being prompted
+	at         mono.Time // when it last backed this edge
+	generation lease.Generation
+	probation  bool // no sender report may be sent until the viewer has backed this edge
+	backed     bool // it has, in this generation
+	regular    bool // and it reports without being prompted
 }
 
 func (tx *Sender) noteTestimony(now mono.Time, block *rtcp.ReceptionReport) {
 	w := &tx.witness
-	if (lease.Testimony{LastReport: block.LastSenderReport, Highest: uint16(block.LastSequenceNumber)}).Backs(w.epoch, uint16(tx.main().video.Numbers().Next)) {
+	if (lease.Testimony{LastReport: block.LastSenderReport, Highest: uint16(block.LastSequenceNumber)}).Backs(w.generation, uint16(tx.main().video.Numbers().Next)) {
 		w.at, w.backed, w.probation, w.regular = now, true, false, w.regular || ntp.Duration(block.Delay) >= unprompted
 	}
 }
@@ -44,18 +44,18 @@ func (tx *Sender) HasWitness() bool {
 	return tx.witness.regular && len(tx.streams) == 1 && !tx.news.wanted && !s.videoRests && (s.sound == nil || !s.sound.rests) && tx.Jumps()+lease.AppealJumps <= lease.MaxJumps
 }
 
-// BeginAppeal has sender reports carry the next epoch, and reports false if there is none.
+// BeginAppeal has sender reports carry the next generation, and reports false if there is none.
 func (tx *Sender) BeginAppeal() bool {
-	if tx.witness.epoch == lease.LastEpoch {
+	if tx.witness.generation == lease.LastGeneration {
 		return false
 	}
-	tx.witness.epoch, tx.witness.backed = tx.witness.epoch+1, false
+	tx.witness.generation, tx.witness.backed = tx.witness.generation+1, false
 	return true
 }
 
 // Appeal sends one sender report.
 func (tx *Sender) Appeal(now mono.Time, conn interface{ WriteRTCP(compound []byte) }) {
 	s := tx.main()
-	tx.shard.reports = s.video.AppendReport(tx.shard.reports[:0], tx.witness.epoch.Mark(ntp.At(now)), uint32(s.frames.StampAt(now)), s.id.Stream)
+	tx.shard.reports = s.video.AppendReport(tx.shard.reports[:0], tx.witness.generation.Mark(ntp.At(now)), uint32(s.frames.StampAt(now)), s.id.Stream)
 	conn.WriteRTCP(tx.shard.reports)
 }

@@ -226,8 +226,8 @@ type State struct {
 	KeepsLines bool     `codec:",omitempty"`
 	Added      []string `codec:"-"` // their names, which travel in the Lease
 
-	Epoch     lease.Epoch `codec:",omitempty"` // of its sender reports
-	Witnessed bool        `codec:"-"`          // its viewer could hear an appeal. That travels in the Lease
+	Generation lease.Generation `codec:",omitempty"` // of its sender reports
+	Witnessed  bool             `codec:"-"`          // its viewer could hear an appeal. That travels in the Lease
 }
 
 // Overlap ties together two sessions of which one replaces the other.

@@ -67,6 +67,7 @@ func (c *Cover) Reclaim(now mono.Time, conn Conn, session Session) (takeOver fun
 		return nil, false
 	}
 	state, lineup := session.State(true), owned.lineup.Load().Lineup
+	state.Generation++ // that of the appeal, which no backup is told
 	lineup.Places = slices.Clone(lineup.Places)
 	lineup.Places[lineup.Owner].Process = l.owner.config.Process
 	lineup.Failures += lease.AppealJumps - 1 // the takeover counts the last
