@@ -2,7 +2,7 @@
 
 Ids: N71 of f187c207
 
-State: partly fixed
+State: fixed
 
 Found by: the scenario `tournament`
 
@@ -28,9 +28,12 @@ In virtual time, steps of up to 400 ms alone made no origin call its link full i
 
 A child now says in its reports when its own socket has overflowed, and its parent then counts no loss. The cost is that a link which is full at the same time is noticed later.
 
-**Open.** Nodes on loopback still called their links full in three [saturated runs](saturated-tournament-does-not-recover.md), all beside other work and without recovery.
+**A third cause.** Nodes on loopback still called their links full in three [saturated runs](saturated-tournament-does-not-recover.md), all beside other work and without recovery.
 Those were not traced. A delay of over 250 ms is enough in virtual time: if only the edges take steps of up to 700 ms, a relay calls its link full and cuts its seats to between one and four.
-Four seeds each did not show it with steps of up to 400 ms, or with relays that take such steps too. `TestChildrenWithVeryLongStepsAreNotTakenForAFullLink` in `treesim` is expected to fail.
+Four seeds each did not show it with steps of up to 400 ms, or with relays that take such steps too. `TestChildrenWithVeryLongStepsAreNotTakenForAFullLink` in `treesim` failed in about half of its seeds.
+
+A parent now draws no verdict from a round in which it or the child has stood still. The child says so with the flag that it had for an overflowing socket, so an older parent heeds it too.
+That test then passed 40 seeds of 40, and CI runs 12 of them. The cost is that a link which is full while its nodes keep stalling is not noticed. Saturated runs on real processes were not repeated.
 
 **Test.** `TestBusyNodesDoNotTakeTheirLinksForFull` in `internal/sim/treesim`. [The journal](../tournament.md) has the runs on real processes.
 

@@ -189,7 +189,7 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 	}
 	c.beatDue = c.beatDue || c.deaf && !report.Deaf && !c.briefed
 	c.trunk, c.drained, c.deaf, c.score = report.Trunk, report.Drained, report.Deaf, report.Streams
-	c.flow.sample(report, d.port.Lateness.InRoundTrip())
+	c.flow.sample(now, report, &d.port.Lateness)
 	d.reviewProtection(c, report)
 	d.takeDemand(now, c, report.Demand)
 	c.beatDue = c.beatDue || report.Directory-c.directory >= directory.ChangesPerBeat

@@ -64,8 +64,8 @@ type flow struct {
 	clean                int // samples in a row in which all arrived, without a queue
 }
 
-// sample takes a report. Late is how much of the round trip may be the parent's own delay.
-func (f *flow) sample(report *wire.Report, late time.Duration) {
+// sample takes a report, and the parent's own lateness. It finds no loss in a round in which either end stood still.
+func (f *flow) sample(now mono.Time, report *wire.Report, own *hop.Lateness) {
 	last := &f.last
 	span := report.Clock.Sub(last.clock)
 	if span < sampleTime {
@@ -73,14 +73,15 @@ func (f *flow) sample(report *wire.Report, late time.Duration) {
 	}
 	f.leastRTT = min(report.RTT, f.leastRTT+span/100) // it rises, since a path may get longer
 	sent, received, lost := float64(f.sent-last.sent), float64(report.Received-last.received), float64(report.Lost-last.lost)
-	if report.Dropping {
+	blind := report.Dropping || own.Recovering(now)
+	if blind {
 		received, lost = sent, 0
 	}
 	f.sendRate, f.arriveRate, f.judged = sent/span.Seconds(), received/span.Seconds(), sent >= minSampleChunks
-	f.suffers = lost > heavyLoss*(received+lost) || report.RTT-report.Late-late > f.leastRTT+hop.StandingQueue
+	f.suffers = lost > heavyLoss*(received+lost) || report.RTT-report.Late-own.InRoundTrip() > f.leastRTT+hop.StandingQueue
 	if sent > 0 {
 		f.loss += (min(max(lost, 0)/sent, 1) - f.loss) * min(sent/lossMemory, 1)
-		if f.clean++; lost > 0 || f.suffers || report.Dropping {
+		if f.clean++; lost > 0 || f.suffers || blind {
 			f.clean = 0
 		}
 	}

@@ -51,5 +51,8 @@ func (l *Lateness) Dropping(now mono.Time) bool {
 	return l.droppedAt != 0 && now.Sub(l.droppedAt) < latenessMemory
 }
 
+// Blinds reports whether the node has lately read or sent so late that its links' counts and round trips say nothing of the links.
+func (l *Lateness) Blinds(now mono.Time) bool { return l.Recovering(now) || l.Dropping(now) }
+
 // InRoundTrip returns how much the node may be adding to a round trip, in which it both reads a message and sends one.
 func (l *Lateness) InRoundTrip() time.Duration { return 2 * max(l.current, l.previous) }

@@ -191,7 +191,7 @@ func (u *Parents) fetching(now mono.Time, f *feed.Feed) bool { return now < u.fe
 func (u *Parents) stuck(now mono.Time) bool {
 	limit, current := stuckLimit, u.choice.primary
 	untried := u.bestRelay(func(p *Parent) bool { return p != current && p.fitSince != 0 })
-	ownFault := u.port.Lateness.Recovering(now) || u.port.Lateness.Dropping(now)
+	ownFault := u.port.Lateness.Blinds(now)
 	if untried != nil && !untried.holdOff.Running(now) && !ownFault {
 		limit = min(limit, stuckBesideFit+2*max(current.window.leastRTT, untried.Link.rtt))
 	}

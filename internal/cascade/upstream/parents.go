@@ -267,7 +267,7 @@ func (u *Parents) report(now mono.Time, p *Parent, brief bool) {
 	}
 	report.Resumes = u.resumes(now, p)
 	report.Selective, report.Directory, report.Late = u.feeds.Selective(), l.directory.Version(), u.port.Lateness.InRoundTrip()
-	report.Dropping = u.port.Lateness.Dropping(now)
+	report.Dropping = u.port.Lateness.Blinds(now)
 	l.saidActive, l.saidDirectory = report.Active, report.Directory
 	l.reports.Sent(now, max(len(u.feeds.All()), len(report.Wants)))
 	for _, f := range u.feeds.All() {

@@ -140,7 +140,7 @@ type Report struct {
 	Trunk     bool          // it is a relay that has no parents but the origins
 	Arbiter   bool          // it is one of the trunks that always follow every stream
 	Selective bool          // as in Beat, so OnAir leaves out most streams
-	Dropping  bool          // its own socket has just overflowed, so its losses say nothing of the link
+	Dropping  bool          // it has just stood still or its own socket has overflowed, so its counts say nothing of the link
 	Received  int64         // chunks that have come on this link so far
 	Lost      int64         // those that a beat has counted, and that have not
 	Streams   int           // its score: higher the more streams reach viewers through it, and zero if none do
