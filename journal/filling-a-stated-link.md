@@ -22,7 +22,7 @@ A median of five groups passes over the extra keyframes of a failover.
 
 | Option | Verdict |
 |---|---|
-| Add up the keyframes' sizes | Not built. Streams are out of phase, so the sum overstates the mix by about a fifth, and a tournament many times |
+| Add up the keyframes' sizes | Only until five groups have been measured, since a crowd fills a link sooner. Streams are out of phase, so the sum overstates the mix by about a fifth, and a tournament many times |
 | Lower the mark while the wait is over budget, and raise it otherwise | Not built. It would keep switching the marginal viewers' layers, and each fall asks for a keyframe |
 | No floor under the mark | Not built. Keyframes of 30 deltas would leave 62% of the link idle, and `full` would be untrue. The floor is the old fill |
 

@@ -166,7 +166,7 @@ func (s series) edge(stats edge.Stats) {
 	s.gauge("seats", "The limit for newcomers.", float64(stats.Seats))
 	s.gauge("lowered_viewers", "Viewers who get less than they asked for, because the edge is short of capacity.", float64(stats.Lowered))
 	s.gauge("thinned_levels", "Temporal levels of video that all viewers go without, because the edge is short of capacity.", float64(stats.Thinning))
-	s.gauge("keyframe_wait_seconds", "How long the last viewer's copy of a usual keyframe would wait if the path were full; 0 until it has been half full.", stats.KeyframeWait.Seconds())
+	s.gauge("keyframe_wait_seconds", "How long the last viewer's copy of a usual keyframe would wait if the path were full. It is reckoned from the keyframes' sizes until the path has been half full.", stats.KeyframeWait.Seconds())
 	s.counter("shed_viewers_total", "Viewers sent away, because not even the lowest layers fitted.", uint64(stats.Shed))
 	s.counter("handed_over_viewers_total", "Viewers passed on to even out the load.", uint64(stats.HandedOver))
 	s.gauge("send_limit_bits_per_second", "What sending is held to, by --max-mbit or by loss on the path; 0 if nothing.", zeroIfInfinite(stats.Path.Bits))

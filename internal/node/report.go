@@ -133,6 +133,7 @@ func (n *Node) describeRoom(stats edge.Stats) (room status.Room) {
 		}
 		return int(math.Ceil(rate))
 	}
+	room.MoverSeats = stats.MoverSeats
 	room.LowestBitrate, room.MostBitrate = int(stats.Lowest.Bits), limit(stats.MoversPath.Bits)
 	room.WantedBitrate = int(stats.Wanted.Bits)
 	room.LowestPackets, room.MostPackets = int(stats.Lowest.Packets), limit(stats.MoversPath.Packets)

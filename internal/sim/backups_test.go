@@ -208,7 +208,7 @@ func migrateOwnerWakesLate(w *world) {
 // migrateFirstBackupIsFull fills one of a crowd's two backups, and then takes its edge away. The other backup gets the sessions.
 func migrateFirstBackupIsFull(w *world) {
 	const seats = 12
-	w.startMigrating(3, func(l *layout) { l.seats = seats })
+	w.startMigrating(3, withoutLowerLayers(seats))
 	crowd := w.seatOn(w.edges[0], seats)
 	w.seatOn(w.edges[1], seats)
 	began := now()

@@ -42,7 +42,7 @@ func (w *world) startAtFirstOrigin(origins, edges int) {
 // bothEdgesAreFull compares the count of covered sessions with those that outlive their edge.
 func bothEdgesAreFull(w *world) {
 	seats := between(w, 12, 24)
-	w.startMigrating(2, func(l *layout) { l.seats = seats })
+	w.startMigrating(2, withoutLowerLayers(seats))
 	crowd := w.seatOn(w.edges[0], seats)
 	w.seatOn(w.edges[1], seats)
 	covered := w.totals().Covered
@@ -130,7 +130,7 @@ func selectedEdgeIsCutOffWithAFeed(w *world) {
 
 // edgeLosesItsFeedAfterViewersVanish has a backup with room for those who are left. The others must neither count as covered, nor take its seats.
 func edgeLosesItsFeedAfterViewersVanish(w *world) {
-	w.startMigrating(2, func(l *layout) { l.origins, l.relays, l.seats = 1, 0, 24 })
+	w.startMigrating(2, withoutLowerLayers(24), func(l *layout) { l.origins, l.relays = 1, 0 })
 	crowd := w.seatOn(w.edges[0], 24)
 	w.seatOn(w.edges[1], 20)
 	w.vanish(crowd[6:])

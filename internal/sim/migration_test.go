@@ -275,7 +275,7 @@ func migrateThick(w *world) {
 // migrateNoRoom kills one of two full edges. The other takes over only as many as it has seats for, and its own viewers notice nothing.
 func migrateNoRoom(w *world) {
 	const seats, moverSeats = 8, 2
-	w.startMigrating(2, func(l *layout) { l.seats = seats })
+	w.startMigrating(2, withoutLowerLayers(seats))
 	crowd := w.seat(2*seats, 1)
 	own, others := crowd.split(w.edges[0])
 	began := now()

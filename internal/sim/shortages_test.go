@@ -15,6 +15,7 @@ func init() {
 	schedules["one-busy-neighbour"] = schedule{edgeDiesBesideOneBusyNeighbour, 6}
 	schedules["link-is-filled"] = schedule{linkIsFilled, 3}
 	schedules["link-leaves-room-for-keyframes"] = schedule{linkLeavesRoomForKeyframes, 2}
+	schedules["cores-are-outrun"] = schedule{coresAreOutrun, 4}
 	schedules["scene-cut"] = schedule{sceneCut, 6}
 	schedules["scene-cut-is-thinned"] = schedule{sceneCutIsThinned, 4}
 	schedules["bitrate-stays-too-high"] = schedule{bitrateStaysTooHigh, 4}
@@ -190,5 +191,30 @@ func moversFitOnLowerLayers(scarce resource) func(*world) {
 		if used := (w.edges[1].machine.Usage().Bits - before) / (2 * groupLength).Seconds(); used > 1.25*1.2*float64(each*tide.bitrates[2]) {
 			w.failf("the edge sends %.0f bit/s, which is more than its seats stand for", used)
 		}
+	}
+}
+
+// coresAreOutrun plays the headline's surge and death with 1.7 times the viewers that the surviving cores carry on their top layer. The edges are the doors too.
+func coresAreOutrun(w *world) {
+	l := twoEdges(middle, between(w, 50*time.Millisecond, 150*time.Millisecond), simnet.Path{})
+	l.edges, l.thinning = between(w, 3, 5), between(w, 25.0, 45)
+	l.costs.Kilobyte *= 6 // as for a stream of 6 Mbit/s
+	l.costs = slower(l.costs, 1, time.Duration(l.thinning/2))
+	w.start(l)
+	each := l.thinning * (17*l.costs.Send.Seconds() + 135*l.costs.Kilobyte.Seconds() + 7*l.costs.Receive.Seconds())
+	viewers := 1.7 * float64(l.edges-1) / each
+	w.arrive(int(0.6*viewers), 10*time.Second)
+	time.Sleep(20 * time.Second)
+	w.arrive(int(0.4*viewers), 10*time.Second)
+	time.Sleep(between(w, 4*time.Second, 8*time.Second))
+	w.kill(w.edges[0])
+	time.Sleep(12 * time.Second)
+}
+
+// withoutLowerLayers gives edges so many seats, and a stream whose layers are alike. Viewers who fail over can then fill only a quarter more.
+func withoutLowerLayers(seats int) func(*layout) {
+	return func(l *layout) {
+		top := slices.Max(l.stream.bitrates[:])
+		l.seats, l.stream.bitrates = seats, [...]int{top, top, top}
 	}
 }

@@ -2,6 +2,7 @@
 package meter
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"spillway.example/spillway/internal/media"
@@ -18,6 +19,7 @@ const (
 
 // Traffic measures what a track carries. One goroutine adds frames, and any may read the figures. The zero value is ready.
 type Traffic struct {
+	keyframe           atomic.Int64
 	rate, packetRate   atomic.Int64
 	disposable, middle share
 	rise               riseMeter
@@ -63,6 +65,9 @@ func (t *Traffic) PacketRate() int { return int(t.packetRate.Load()) }
 // Rise returns the bit/s by which Rate lags behind a sender that has just raised its bitrate, or zero.
 func (t *Traffic) Rise() int { return int(t.rise.rise.Load()) }
 
+// Keyframe returns the bytes of the last few keyframes, on average.
+func (t *Traffic) Keyframe() int { return int(t.keyframe.Load()) }
+
 // Drift returns the bit/s that make Rate that of the last half second, as if keyframes were spread evenly. It is noisy.
 func (t *Traffic) Drift() int { return int(t.rise.drift.Load()) }
 
@@ -70,7 +75,9 @@ func (t *Traffic) Drift() int { return int(t.rise.drift.Load()) }
 func (t *Traffic) Measure(f *media.Frame, gap media.Position) {
 	// A pause is not a lower rate: taken for one, it would lure narrow links to the top layer.
 	t.interval = min(gap, rateMemory/2, max(4*t.interval, pauseAfter))
-	if !f.Key {
+	if f.Key {
+		t.keyframe.Store(int64(2*cmp.Or(t.Keyframe(), f.Size())+f.Size()) / 3)
+	} else {
 		t.rise.add(f.Size(), t.interval, t.Rate())
 	}
 	t.group.add(f, t.interval)

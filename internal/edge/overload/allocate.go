@@ -86,8 +86,9 @@ type Viewer struct {
 	Swell, Drift Rate
 	Sending      Rate // the layers that it is on, which change only at a keyframe, and its catching up
 	// Flow is what those layers take at this moment, by how far they are thinned. If it is zero, Sending stands for it.
-	Flow  [cache.DropMiddle + 1]Rate
-	Timed bool // it reports when its packets arrive
+	Flow     [cache.DropMiddle + 1]Rate
+	Keyframe float64 // the bits of the largest among those layers
+	Timed    bool    // it reports when its packets arrive
 	// Troubled is when its packets last met a queue, were lost, or drew no feedback in time. It is zero if they never have.
 	Troubled mono.Time
 
@@ -290,7 +291,9 @@ func (t *totals) seatRoom(s *Sample) (viewersPerSeat, spareBits float64) {
 		return 1, math.Inf(1)
 	}
 	seat := max(t.wantedBits/float64(t.viewers), s.SeatBitrate)
-	viewersPerSeat = max(seat*float64(t.viewers)/t.lowestBits, 1)
+	if viewersPerSeat = seat * float64(t.viewers) / t.lowestBits; viewersPerSeat < 1+2*priceError { // such layers are alike, and save nothing
+		viewersPerSeat = 1
+	}
 	if s.WholeSeats == 0 || t.viewers <= s.WholeSeats {
 		return viewersPerSeat, math.Inf(1)
 	}

@@ -85,7 +85,7 @@ type Decision struct {
 
 	Thinning       cache.Thinning // of every viewer's video
 	ViewersPerSeat float64        // on their lowest layers; one or more
-	KeyframeWait   time.Duration  // for the last viewer's copy on a full path; zero until the path has been half full
+	KeyframeWait   time.Duration  // for the last viewer's copy on a full path
 
 	HandOver int // viewers to pass on to edges with room
 	Evacuate int // viewers to pass on at once if their backups have room, the newest first, because they would soon be shed

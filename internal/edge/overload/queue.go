@@ -3,6 +3,8 @@ package overload
 import (
 	"slices"
 	"time"
+
+	"spillway.example/spillway/internal/edge/cache"
 )
 
 // An edge that keeps to its path's rate has the queue inside itself, where it can see it. A keyframe falls due for all viewers at once,
@@ -26,10 +28,14 @@ type queue struct {
 	// These are peaks in seconds, as they would be on a full path. A median passes over the keyframes that a failover or a burst adds.
 	recent [5]float64
 	usual  float64
+	groups int // that have been measured
 }
 
 func (q *queue) measure(s *Sample, path Rate) {
 	q.span, q.peak, q.used = q.span+s.Span, max(q.peak, s.Queued), q.used+s.Sent.share(path)
+	if q.groups < len(q.recent) {
+		q.usual = expectedPeak(s.Viewers)
+	}
 	if q.span < group {
 		return
 	}
@@ -38,9 +44,20 @@ func (q *queue) measure(s *Sample, path Rate) {
 		q.recent[0] = q.peak.Seconds() / use
 		sorted := q.recent
 		slices.Sort(sorted[:])
-		q.usual += (sorted[len(sorted)/2] - q.usual) / 2
+		if q.groups++; q.groups >= len(q.recent) {
+			q.usual += (sorted[len(sorted)/2] - q.usual) / 2
+		}
 	}
 	q.span, q.peak, q.used = 0, 0, 0
+}
+
+// expectedPeak stands in until the peak has been measured, since a crowd can take every seat sooner. It is too high where streams' keyframes come at different times.
+func expectedPeak(viewers []Viewer) (seconds float64) {
+	keyframes, rate := 0.0, 1.0
+	for i := range viewers {
+		keyframes, rate = keyframes+viewers[i].Keyframe, rate+viewers[i].Flow[cache.KeepAll].Bits
+	}
+	return keyframes / rate
 }
 
 // fill returns the share of the path at which the queue keeps to its budget.

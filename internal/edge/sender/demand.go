@@ -30,6 +30,7 @@ type demand struct {
 	// These are the lowest layers' rates before any burst, and at this moment.
 	usual, current AtomicRate
 	surcharge      atomic.Int64 // bit/s, in its lowest layers
+	keyframe       atomic.Int64 // bytes, of the largest among the layers that it is on
 	planned        int          // the steps down by which its layers were last chosen
 
 	// The control loop writes these.
@@ -83,6 +84,7 @@ func (d *demand) lowered() int { return int(d.steps.Load()) }
 func (d *demand) state(streams []stream, budget int, bursting bool) {
 	var mean, peak [overload.Bottom + 1]overload.Rate
 	var peakSending, sending, catchUp overload.Rate
+	var keyframe int
 	var flow [cache.DropMiddle + 1]overload.Rate
 	var trueSize, current overload.Rate            // of the lowest layers
 	payload, lowest, kept, risen := 0, 0, 0, false // kept is the payload for which paused lines keep room
@@ -125,6 +127,7 @@ func (d *demand) state(streams []stream, budget int, bursting bool) {
 		}
 		layer := cmp.Or(s.frames.Layer(), s.frames.Target(), layers[0])
 		present := d.tariff.Track(layer, 0)
+		keyframe = max(keyframe, layer.Keyframe())
 		peakSending, sending = peakSending.Plus(d.tariff.Track(layer, layer.Rise())), sending.Plus(present)
 		catchUp = catchUp.Plus(present.Times(float64(s.frames.CatchUpRate()) / float64(max(layer.Rate(), 1))))
 		for level := range flow {
@@ -138,6 +141,7 @@ func (d *demand) state(streams []stream, budget int, bursting bool) {
 	for level, rate := range flow {
 		d.flow[level].Store(d.tariff.Session(rate))
 	}
+	d.keyframe.Store(int64(keyframe))
 	d.sending.Store(d.tariff.Session(sending.Plus(catchUp)))
 	if d.payload = payload; payload == 0 {
 		return
@@ -186,7 +190,7 @@ func (tx *Sender) Sample(playing bool) overload.Viewer {
 	d, a := &tx.demand, &tx.arrival
 	sample := overload.Viewer{
 		Since: a.Since, Moved: a.Moved, Fresh: a.Fresh, Stays: a.Stays, Playing: playing, Migrating: d.migrating.Load(),
-		Sending: d.sending.Load(), Steps: d.lowered(), Surcharge: float64(d.surcharge.Load()),
+		Keyframe: float64(8 * d.keyframe.Load()), Sending: d.sending.Load(), Steps: d.lowered(), Surcharge: float64(d.surcharge.Load()),
 		Timed: tx.receiver.timed.Load(), Troubled: mono.Time(tx.receiver.troubledAt.Load()),
 	}
 	for steps := range sample.Demand {

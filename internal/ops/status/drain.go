@@ -120,6 +120,9 @@ func (s Sender) replacedBy(other Sender) bool {
 // roomFor returns how many viewers of another edge this one would take, as movers or as newcomers.
 func (n Node) roomFor(other Node, moved bool) int {
 	most := signal.Load{Seats: n.Seats}.Limit(moved)
+	if moved {
+		most = max(most, n.Room.MoverSeats)
+	}
 	room := min(most, cmp.Or(n.Room.MostViewers, most)) - n.Viewers
 	fit := func(most, taken, theirs int) {
 		if each := float64(theirs) / float64(max(other.Viewers, 1)); most > 0 && each > 0 {

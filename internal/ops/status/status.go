@@ -96,10 +96,11 @@ type Capacity struct {
 
 // Room is what bounds an edge beside its seats, as a drain must know it. A limit of zero is none that is known.
 type Room struct {
-	MostViewers   int `json:"most_viewers"`   // that it has measured its processor and its path to carry
-	MostBitrate   int `json:"most_bitrate"`   // bit/s that its path, as stated or measured, leaves for the viewers' lowest layers
-	LowestBitrate int `json:"lowest_bitrate"` // bit/s that those take now
-	MostPackets   int `json:"most_packets"`   // the same two in packets a second, both ways together
+	MostViewers   int `json:"most_viewers"`          // that it has measured its processor and its path to carry
+	MoverSeats    int `json:"mover_seats,omitempty"` // that viewers who fail over may fill on lower layers; zero if that is only the usual quarter more
+	MostBitrate   int `json:"most_bitrate"`          // bit/s that its path, as stated or measured, leaves for the viewers' lowest layers
+	LowestBitrate int `json:"lowest_bitrate"`        // bit/s that those take now
+	MostPackets   int `json:"most_packets"`          // the same two in packets a second, both ways together
 	LowestPackets int `json:"lowest_packets"`
 	// WantedBitrate is the bit/s that the viewers take on the layers that they want.
 	WantedBitrate int `json:"wanted_bitrate,omitempty"`
