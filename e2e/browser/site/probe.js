@@ -224,31 +224,6 @@ export async function publishVP8(stream, token) {
   new Publisher({ doors: new Doors(server, token), broadcast: 'cup', stream, media: context.canvas.captureStream(), codec: 'VP8', simulcast: false });
 }
 
-/**
- * Publishes numbered pictures over plain WHIP, in a layer for each codec and height.
- * @param {string} stream
- * @param {string} token
- * @param {[codec: string, height: number][]} layers the largest last
- */
-export async function publishLadders(stream, token, layers) {
-  const largest = layers[layers.length - 1][1];
-  const context = contextOf((largest * 16) / 9, largest);
-  let number = 0;
-  setInterval(() => drawNumber(context, ++number), 1000 / 30);
-  const { codecs = [] } = RTCRtpSender.getCapabilities('video') ?? {};
-  const sendEncodings = layers.map(([name, height], layer) => ({
-    rid: String(layer), scaleResolutionDownBy: largest / height, maxBitrate: 100_000,
-    codec: codecs.find(({ mimeType, sdpFmtpLine = '' }) => mimeType === `video/${name}` && !sdpFmtpLine.includes('packetization-mode=0')),
-  }));
-  const peer = new RTCPeerConnection({ bundlePolicy: 'max-bundle' });
-  const { sender } = peer.addTransceiver(context.canvas.captureStream().getTracks()[0], { direction: 'sendonly', sendEncodings });
-  await sender.setParameters({ ...sender.getParameters(), degradationPreference: 'maintain-resolution' });
-  await peer.setLocalDescription();
-  const headers = { 'Content-Type': 'application/sdp', Authorization: `Bearer ${token}` };
-  const response = await fetch(`${server}/whip/cup/${stream}`, { method: 'POST', headers, body: peer.localDescription?.sdp });
-  await peer.setRemoteDescription({ type: 'answer', sdp: await response.text() });
-}
-
 /** Returns the codec in which the first video is arriving. */
 export function codec() {
   const stats = player.viewer.session?.connection.stats ?? [];

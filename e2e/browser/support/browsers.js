@@ -10,7 +10,6 @@ const CHROMIUM_FLAGS = [
   '--disable-gpu', '--disable-quic', '--no-first-run', '--disable-background-networking',
   '--disable-component-update', '--disable-sync', '--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*',
   '--autoplay-policy=no-user-gesture-required', '--mute-audio', '--allow-loopback-in-peer-connection',
-  '--force-fieldtrials=WebRTC-MixedCodecSimulcast/Enabled/', // lets a page give each layer its own codec
   // A page that may use the camera gathers plain candidates, loopback among them, with no multicast DNS.
   '--use-fake-ui-for-media-stream', '--use-fake-device-for-media-stream=fps=15',
 ];

@@ -28,7 +28,7 @@ export function scratch() {
  * @param {'spillway' | 'spillway-lab'} name
  */
 export function built(name) {
-  if (!current) execFileSync('go', ['build', '-buildvcs=false', '-o', 'bin/', './cmd/...'], { cwd: ROOT });
+  if (!current) execFileSync('go', ['build', '-buildvcs=false', '-o', 'bin/', './cmd/...', './e2e/browser/ladders'], { cwd: ROOT });
   current = true;
   return join(ROOT, 'bin', name);
 }
