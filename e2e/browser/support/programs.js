@@ -25,7 +25,7 @@ export function scratch() {
 
 /**
  * Returns the path of one of this repository's commands, bringing it up to date at first use.
- * @param {'spillway' | 'spillway-lab'} name
+ * @param {'spillway' | 'spillway-lab' | 'ladders'} name
  */
 export function built(name) {
   if (!current) execFileSync('go', ['build', '-buildvcs=false', '-o', 'bin/', './cmd/...', './e2e/browser/ladders'], { cwd: ROOT });
