@@ -1,17 +1,17 @@
 package sim
 
 import (
+	"flag"
 	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/node"
 )
 
+var fleetSize = flag.Int("nodes", 120, "the size of the fleet in the schedule large-start")
+
 func init() {
-	schedules["start-of-120"] = schedule{largeFleetStartsCold(120), 1}
-	// One seed of these takes minutes, so they run only by name.
-	schedules["start-of-400"] = schedule{largeFleetStartsCold(400), 0}
-	schedules["start-of-1000"] = schedule{largeFleetStartsCold(1000), 0}
+	schedules["large-start"] = schedule{func(w *world) { largeFleetStartsCold(*fleetSize)(w) }, 1}
 }
 
 // largeFleetStartsCold starts every node of a new fleet in three zones at once. Each must soon know all the others, be ready and take tokens.
