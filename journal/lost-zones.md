@@ -18,6 +18,9 @@ Figures are from the simulation, unless they name real processes.
 
 Every edge keeps a connection to the same two nodes of each zone, since a first backup must claim a succession at a panel that is not its own.
 
+Of 1,000 seeds of `outlive-zones`, which draws lost zones among other faults, six lost a session. Each had a pact that was opened while its backup could not yet call a restarted arbiter.
+It was noted for good as one that does not outlive the zone, so its successions went to the panel at home. That note now depends only on where the arbiters are.
+
 ## The term
 
 At a round trip of 300 ms, a term of 300 ms cannot be renewed. A renewal now carries an extension, which only a backup that has said so gets. An old backup would start too early, and the model finds that as `ignoresExtension`.

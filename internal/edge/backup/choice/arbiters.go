@@ -57,12 +57,17 @@ func failsWith(m, edge, other peer.Member) bool {
 // Arbiters implements Policy. It leaves out the nodes that the backup cannot call, if only that lets the backup win.
 func (c *Ring) Arbiters(backup *peer.Peer) []message.Arbiter {
 	panel := c.panelWithout(backup, nil)
-	if !backup.CouldWin(panel) {
-		if heard := c.panelWithout(backup, backup.Unheard); backup.CouldWin(heard) {
+	if len(backup.Unheard) > 0 {
+		if heard := c.panelWithout(backup, backup.Unheard); c.chances(backup, heard) > c.chances(backup, panel) {
 			return heard
 		}
 	}
 	return panel
+}
+
+// chances orders panels by whether the backup could win them, and do so without this zone.
+func (c *Ring) chances(backup *peer.Peer, arbiters []message.Arbiter) int {
+	return rank(backup.CouldWin(arbiters), c.Peers.CouldWinAlone(backup, arbiters, backup.Unheard))
 }
 
 // panelWithout returns a panel that has none of the named nodes. It is empty if every other node could fail together with the backup
@@ -168,7 +173,7 @@ func (c *Ring) HasBetterArbiters(backup *peer.Peer, present []message.Arbiter) b
 	return c.strength(backup, c.Arbiters(backup)) > c.strength(backup, present)
 }
 
-// strength orders panels by whether the backup could win them, and do so without this zone, by whether they have several voters and all are near,
+// strength orders panels by their chances, by whether they have several voters and all are near,
 // by their ordinary voters, and then by their tie-breakers.
 func (c *Ring) strength(backup *peer.Peer, arbiters []message.Arbiter) int {
 	var near, far int
@@ -177,7 +182,7 @@ func (c *Ring) strength(backup *peer.Peer, arbiters []message.Arbiter) int {
 			near, far = near+rank(inTime), far+rank(!inTime)
 		}
 	}
-	n := rank(backup.CouldWin(arbiters), c.Peers.CouldWinAlone(backup, arbiters), near > 1 && far == 0) * (1 + lease.MaxPanel) * (1 + lease.MaxPanel)
+	n := (2*c.chances(backup, arbiters) + rank(near > 1 && far == 0)) * (1 + lease.MaxPanel) * (1 + lease.MaxPanel)
 	for _, a := range arbiters {
 		n += 1 + lease.MaxPanel*rank(!a.Voter.BreaksTies)
 	}

@@ -23,7 +23,7 @@ type pact struct {
 	id           lease.Pact
 	arbiters     []message.Arbiter
 	patience     time.Duration // after which the owner claims it
-	outlivesZone bool          // its backup could win it after the loss of the owner's whole zone
+	outlivesZone bool          // its backup could win it after the loss of the owner's whole zone, if it could call the other arbiters
 
 	// Shards use these.
 	until       atomic.Int64                   // as lease.Owner.SendUntil
@@ -139,7 +139,7 @@ func (p *backupPeer) openPact(now mono.Time) {
 	p.side.Open(now, o.config.Process, p.Process, extension)
 	p.pact = &pact{
 		id: p.side.Pact(), arbiters: arbiters, panel: o.peers.NewPanel(arbiters), bonds: map[message.HoldID]*bond{},
-		patience: budget.OwnerPatience + longerPatience, outlivesZone: p.Extends && o.peers.CouldWinAlone(p.Peer, arbiters),
+		patience: budget.OwnerPatience + longerPatience, outlivesZone: p.Extends && o.peers.CouldWinAlone(p.Peer, arbiters, nil),
 		usedAt: now, openedAt: now, renewedAt: o.loop.Clock.Now(), closed: make(chan struct{}),
 	}
 }

@@ -116,9 +116,9 @@ func (p *Peer) CouldWin(arbiters []message.Arbiter) bool {
 	return electsBackup(arbiters, func(node string) bool { return !slices.Contains(p.Unheard, node) })
 }
 
-// CouldWinAlone reports whether the peer would still win after the loss of this edge's whole zone.
-func (s *Set) CouldWinAlone(p *Peer, arbiters []message.Arbiter) bool {
-	return p.Abroad && electsBackup(arbiters, func(node string) bool { return s.Find(node).Abroad && !slices.Contains(p.Unheard, node) })
+// CouldWinAlone reports whether the peer would still win after the loss of this edge's whole zone, and without some other nodes.
+func (s *Set) CouldWinAlone(p *Peer, arbiters []message.Arbiter, without []string) bool {
+	return p.Abroad && electsBackup(arbiters, func(node string) bool { return s.Find(node).Abroad && !slices.Contains(without, node) })
 }
 
 // electsBackup reports whether the votes of some of the arbiters are enough for a backup.
