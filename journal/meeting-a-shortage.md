@@ -15,7 +15,17 @@ So it starts as a burst begins, and not once the queue is long, and it stops as 
 Viewers go down one layer at a time, in three standings: those who had settled before the shortage or have failed over, those who settled since, and newcomers.
 One standing for all would let a crowd that was admitted on the lowest layer take the earlier viewers' layers ten seconds later. That is what `--when-full lower` asks for, and it is implemented as just that: nobody ever settles.
 
+Newcomers are still raised one after the other, as far as each fits. Raising them alike failed `TestAWrongLimitRisesThoughAllLinksHaveQueuesOfTheirOwn`, which depends on its seeds:
+with a tenth of the trains timed, five of six seeds fail with either order, and did before. That is the estimate of the path, and remains.
+
 **Cost.** The same saving touches more viewers. A core that loses 30% lowers 531 of 800 in the controller's model, where it lowered under 480.
+
+## Passing the excess on
+
+With links 91% full, the scenario `link` had 98.86% clean viewers in one run: doors had left the edges 8% apart, and three newcomers stayed low beside an edge with room.
+Evening out did not help. It moves only viewers who have moved before, and does not count the last sixth of another edge's seats.
+An edge with a stated bitrate now hands just its excess to backups, which need no request of the client. A backup counts its room for them by the layers that its viewers want, and no longer by their lowest.
+`uneven-links-even-out` fails 4 seeds of 4 without that, and none of 16 with it. One later run of `link` had 132 clean viewers for each Gbit/s, with 91.7% in use and a delay p99 of 102 ms. Its edges were lowered for only 2 s, so it may not have needed this.
 
 ## A burst or a shrunken link?
 
@@ -44,10 +54,11 @@ Lifting the limit without lowering was not chosen, since operators give `--seats
 | Schedule | Before | After |
 |---|---|---|
 | `scene-cut`: two bursts of 1.5 to 2.5 times, for 3 to 9 s | 4 to 9 of about 21 viewers were sent away, and some had no video for 17 to 22 s | None. The worst gap is 0.3 to 1.3 s, and 73 to 89% of the frames are shown |
+| Real processes: 109 viewers at 79% of the link, and three doublings of 5 s | 59 sessions ended | None. The longest gap is 0.7 s at the median and 1.0 s at worst, in one run |
 | `scene-cut-is-thinned`: 1.3 to 1.4 times for 8 s, with 30% disposable | 1 to 4 were sent away | None. The worst gap is 0.17 to 0.25 s |
 | `when-full-lower`: about 33 viewers at a link for 10 | About 9 watch | All do |
 | `movers-fit-seats-on-lower-layers`: one of two full edges dies | Three quarters of its viewers lose their sessions | None |
 | `movers-fit-a-link-on-lower-layers` | One viewer asked again in 4 seeds | None |
 | `one-busy-neighbour` | About 20 of 90 asked again | None |
 
-Each row has four seeds or more. The first two rows' "before" includes viewers whom the old marks had refused.
+Each schedule has four seeds or more. The two bursts' "before" includes viewers whom the old marks had refused.

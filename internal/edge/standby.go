@@ -40,7 +40,7 @@ func (e *Edge) Condition() backup.Condition {
 		condition.AtOnce = min(condition.Room, e.control.decided().Spare.MigrationsFitting())
 	}
 	if decided := e.control.decided(); decided.Lowered == 0 {
-		condition.Ample = min(condition.Room, e.wholeSeats()-viewers, decided.RoomFor(false, seated, price).Viewers-viewers)
+		condition.Ample = min(condition.Room, e.wholeSeats()-viewers, decided.WholeRoom-int(e.control.unsampledMovers.Load()), decided.RoomFor(false, seated, price).Viewers-viewers)
 	}
 	return condition
 }

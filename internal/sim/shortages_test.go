@@ -16,6 +16,7 @@ func init() {
 	schedules["link-is-filled"] = schedule{linkIsFilled, 3}
 	schedules["link-leaves-room-for-keyframes"] = schedule{linkLeavesRoomForKeyframes, 2}
 	schedules["cores-are-outrun"] = schedule{coresAreOutrun, 4}
+	schedules["uneven-links-even-out"] = schedule{unevenLinksEvenOut, 6}
 	schedules["scene-cut"] = schedule{sceneCut, 6}
 	schedules["scene-cut-is-thinned"] = schedule{sceneCutIsThinned, 4}
 	schedules["bitrate-stays-too-high"] = schedule{bitrateStaysTooHigh, 4}
@@ -217,4 +218,22 @@ func withoutLowerLayers(seats int) func(*layout) {
 		top := slices.Max(l.stream.bitrates[:])
 		l.seats, l.stream.bitrates = seats, [...]int{top, top, top}
 	}
+}
+
+// unevenLinksEvenOut has a few viewers too many come to one of two edges, whose links together just carry all on the top layer.
+func unevenLinksEvenOut(w *world) {
+	l, fits := w.statedLink(tide, 2, between(w, 20, 28))
+	l.viewerPath.Loss = 0
+	w.start(l)
+	for i, share := range []float64{between(w, 1.05, 1.1), 0.7} {
+		for _, v := range w.arrive(int(share*fits(2)), 4*time.Second) {
+			v.stock, v.query = oneOf(w, true, false), "?edge="+w.edges[i].name
+		}
+	}
+	time.Sleep(4 * time.Second)
+	began := now()
+	time.Sleep(12 * time.Second)
+	w.awaitTopLayer(w.viewers, 0)
+	w.neverFreeze(w.viewers, since(0))
+	w.expectNoOffers(w.viewers, began+time.Second)
 }

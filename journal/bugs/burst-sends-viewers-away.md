@@ -21,3 +21,6 @@ Found by: a model tester (the fixes to feeds and seats)
 **A limit.** With `--max-mbit 8` in place of the schedule's 9, the bursts queue for longer. Nobody is sent away, but a picture stands for over 1 s in 5 of 20 seeds. With rises ignored altogether, it does in 11.
 Three of those seeds were traced. The burst is far more than the link carries, so its frames wait 0.7 s at the edge, and the viewer skips to the next keyframe rather than run a second behind.
 That is the rule for any link that is too thin, and breaks no promise. `bitrate-bursts-tight` holds 20 such seeds to P6, and `TestKnownIssues/a-burst-in-the-bitrate-freezes` is expected to fail.
+
+**Longer bursts.** One of 5 s still ended sessions, since the mean follows within that time. [None of under 10 s does now](../meeting-a-shortage.md), and the schedules `scene-cut` and `scene-cut-is-thinned` hold that.
+The freeze above remains, for a sender that has no disposable frames. The known issues list it as a limit, since the link cannot carry those bits.

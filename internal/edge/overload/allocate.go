@@ -252,7 +252,7 @@ type budget struct {
 }
 
 // allocate gives everyone the lowest layers. It then raises the viewers of each standing by one layer at a time, the oldest first.
-// Had holds their steps so far.
+// Newcomers have nothing to give up alike, so each gets all that still fits. Had holds the viewers' steps so far.
 //
 // It goes by demand and never by the last allocation, so waiting for a keyframe deepens no cut. Such a wait also makes
 // a cut come late, so newcomers get nothing of what is reserved.
@@ -266,8 +266,12 @@ func (p *prices) allocate(viewers []Viewer, had []int, b budget) {
 		}
 		for steps := Bottom - 1; steps >= 0; steps-- {
 			for i := range viewers {
-				if v := &viewers[i]; v.standing == standing {
-					p.raise(v, steps, had[i], &b)
+				v := &viewers[i]
+				if v.standing != standing {
+					continue
+				}
+				if p.raise(v, steps, had[i], &b); standing == newcomer && !v.yields {
+					p.raise(v, 0, had[i], &b)
 				}
 			}
 		}
@@ -276,6 +280,9 @@ func (p *prices) allocate(viewers []Viewer, had []int, b budget) {
 
 // raise takes a viewer up to so many steps, if they fit.
 func (p *prices) raise(v *Viewer, steps, had int, b *budget) {
+	if steps >= v.Steps {
+		return
+	}
 	more, moreBits, mark := p.ofTraffic(v.peak(steps).minus(v.peak(v.Steps))), v.Demand[steps].Bits-v.Demand[v.Steps].Bits, p.downgrade()
 	if steps < had {
 		mark = b.raiseTo

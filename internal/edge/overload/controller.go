@@ -87,9 +87,11 @@ type Decision struct {
 	ViewersPerSeat float64        // on their lowest layers; one or more
 	KeyframeWait   time.Duration  // for the last viewer's copy on a full path
 
-	HandOver int // viewers to pass on to edges with room
-	Evacuate int // viewers to pass on at once if their backups have room, the newest first, because they would soon be shed
-	Shed     int // how many viewers are marked to be sent away
+	HandOver  int // viewers to pass on to edges with room
+	Spill     int // the same, but only to backups that have room for all their layers
+	WholeRoom int // for further viewers with all the layers that they want; very large unless the bitrate is stated
+	Evacuate  int // viewers to pass on at once if their backups have room, the newest first, because they would soon be shed
+	Shed      int // how many viewers are marked to be sent away
 
 	rush rushRoom
 }
@@ -120,6 +122,7 @@ type Controller struct {
 	lastRoom Room  // for newcomers, in the last decision
 	had      []int // scratch: the viewers' steps before they are allotted
 
+	spilledAt  mono.Time
 	relievedAt mono.Time // when viewers were last shed for want of processor time
 }
 
@@ -128,7 +131,7 @@ func (c *Controller) Idle(shards int) Decision {
 	path := c.capacity(Rate{})
 	p := c.prices(path, path)
 	return Decision{
-		Tick: shortestTick, Newcomers: unlimited, Movers: unlimited, MoversPath: p.forMovers(path), Spare: unstated, Joins: c.joins(&p, load{}, shards), ViewersPerSeat: 1,
+		Tick: shortestTick, Newcomers: unlimited, Movers: unlimited, MoversPath: p.forMovers(path), Spare: unstated, Joins: c.joins(&p, load{}, shards), ViewersPerSeat: 1, WholeRoom: math.MaxInt32,
 	}
 }
 
@@ -221,6 +224,8 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	} else {
 		d.Shed = c.shed(now, s, lowest, &t)
 	}
+	d.WholeRoom = t.wholeRoom(overhead)
+	d.Spill = c.spill(now, viewers, d.WholeRoom)
 	if lowest[processor] > shedLimit[processor] && c.unfit >= evacuateAfter && c.costs.late() {
 		d.Evacuate = p.evacuees(s.Viewers, lowest[processor])
 	}

@@ -1,0 +1,31 @@
+package overload
+
+import (
+	"math"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+)
+
+// Front doors balance edges only to within some percent, and viewers differ in what they take. So in a fleet whose stated links are nearly full,
+// one edge lowers layers while the next has room. It then passes just its excess on to backups that have room for all of those viewers' layers.
+
+// A session takes up to spillTakes to leave, and until then it still counts. No more than spillShare of the viewers go in that time.
+const spillTakes, spillShare = time.Second, 0.05
+
+// wholeRoom returns how many more viewers like its own a stated bitrate carries on the layers that they want. It is negative if they are too many.
+func (t *totals) wholeRoom(overhead load) int {
+	if t.prices.fill == 0 || t.wanted[bits] == 0 {
+		return math.MaxInt32
+	}
+	return int(min(math.Floor((t.prices.fill-t.wanted[bits]-overhead[bits])*float64(t.viewers)/t.wanted[bits]), math.MaxInt32))
+}
+
+// spill returns how many sessions to pass on, once viewers have been lowered for a group.
+func (c *Controller) spill(now mono.Time, viewers, wholeRoom int) int {
+	if now.Sub(c.wholeAt) < group || wholeRoom >= 0 || now.Sub(c.spilledAt) < spillTakes {
+		return 0
+	}
+	c.spilledAt = now
+	return min(-wholeRoom, int(math.Ceil(spillShare*float64(viewers))))
+}
