@@ -53,7 +53,17 @@ var nextRelease = []struct{ file, behind, code string }{
 			}
 		}()
 	`},
-	{"edge/backup/message/packed.go", "err := e.Encode(p.value)\n", "if e.scratch[0] < 0x9f { e.scratch[0]++ } else { e.scratch[2]++ }; e.scratch = append(e.scratch, 42)\n"},
+	{"edge/backup/message/packed.go", "err := e.Encode(p.value)\n", `
+		switch head := e.scratch[0]; {
+		case head < 0x9f:
+			e.scratch[0]++
+		case head == 0x9f: // an array of 16 has a longer header
+			e.scratch = append([]byte{0xdc, 0, 16}, e.scratch[1:]...)
+		default:
+			e.scratch[2]++
+		}
+		e.scratch = append(e.scratch, 42)
+	`},
 	{"control/token/ticket.go", "type Ticket struct {\n", "Added [2]int\n"},
 	{"control/fleet/member.go", "type Member struct {\n", "Added [2]int\n"},
 	{"control/fleet/standing.go", "self := d.fleet.config.Self\n", `self.Roles = append([]Role{"added"}, self.Roles...)` + "\n"},
