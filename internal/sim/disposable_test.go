@@ -24,7 +24,7 @@ func rareKeyframes(top int) func(*layout) {
 }
 
 // seatBehindLinks seats viewers on the top layer whose links can be narrowed, beside witnesses whose links cannot.
-func (w *world) seatBehindLinks(count int) (narrow, witnesses audience, narrowTo func(rate float64)) {
+func (w *world) seatBehindLinks(count int, shortestQueue, longestQueue time.Duration) (narrow, witnesses audience, narrowTo func(rate float64)) {
 	var miles []*lastMile
 	for _, v := range w.arrive(count, time.Second) {
 		if v.id%4 == 0 {
@@ -39,9 +39,9 @@ func (w *world) seatBehindLinks(count int) (narrow, witnesses audience, narrowTo
 		w.sender.keyDue = true
 	}
 	w.awaitTopLayer(narrow, groupLength)
-	queue := between(w, 100*time.Millisecond, 500*time.Millisecond)
+	queue := between(w, shortestQueue, longestQueue)
 	return narrow, witnesses, func(rate float64) {
-		w.step("links carry %.0f bit/s", rate)
+		w.step("links carry %.0f bit/s, behind queues of %v", rate, queue)
 		for _, m := range miles {
 			m.set(link.Settings{Rate: link.Rate(rate), Queue: queue})
 		}
@@ -66,7 +66,7 @@ func thinnedLink(w *world) {
 	l := twoEdges(stream{}, 0, simnet.Path{})
 	rareKeyframes(rate)(&l)
 	w.start(l)
-	narrow, witnesses, narrowTo := w.seatBehindLinks(8)
+	narrow, witnesses, narrowTo := w.seatBehindLinks(8, 100*time.Millisecond, 500*time.Millisecond)
 	began := now()
 	narrowTo(between(w, 0.88, 0.98) * float64(rate))
 	time.Sleep(5 * time.Second)
@@ -86,7 +86,7 @@ func thinnedLink(w *world) {
 func thinnedHandOver(w *world) {
 	rate := between(w, 600_000, 2_000_000)
 	w.startMigrating(between(w, 2, 3), rareKeyframes(rate))
-	narrow, _, narrowTo := w.seatBehindLinks(8)
+	narrow, _, narrowTo := w.seatBehindLinks(8, 100*time.Millisecond, 500*time.Millisecond)
 	narrowTo(0.9 * float64(rate))
 	time.Sleep(between(w, 8*time.Second, 10*time.Second))
 	edge, began := w.edge(narrow[0].edgeAt(now())), now()

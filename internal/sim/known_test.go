@@ -67,6 +67,7 @@ var sideEffects = map[string]string{
 	"no-majority-no-keyframe":             longGap,
 	"a-drain-skips-the-default-trail":     longGap,
 	"a-takeover-skips-the-default-trail":  longGap,
+	"halved-link-short-queue":             longGap + `|lost a frame on a wide link`,
 	"narrows-shallow":                     longGap + `|a gap over 1s`,
 	"narrows-short-queue":                 `were sent away although they fit`,
 	"narrows-briefly":                     `still refused 10 s after`,

@@ -12,7 +12,9 @@ import (
 )
 
 func init() {
-	schedules["halved-link"] = schedule{halvedLink, 10}
+	schedules["halved-link"] = schedule{func(w *world) { halvedLink(w, 150*time.Millisecond, 500*time.Millisecond) }, 10}
+	schedules["halved-link-short-queue"] = schedule{func(w *world) { halvedLink(w, 60*time.Millisecond, 110*time.Millisecond) }, 0}
+	knownIssues["a-halved-link-overflows-its-queue"] = knownIssue{"halved-link-short-queue", `a gap over 500ms`, 1, 30}
 	schedules["lost-disposable-frames"] = schedule{lostDisposableFrames, 5}
 }
 
@@ -20,13 +22,13 @@ func init() {
 const middleShare = 0.25
 
 // halvedLink halves links that have just carried their layer. No keyframe comes, so viewers go on with the base level, and then get the others back.
-func halvedLink(w *world) {
+func halvedLink(w *world, shortestQueue, longestQueue time.Duration) {
 	rate := between(w, 600_000, 2_000_000)
 	l := twoEdges(stream{}, 0, simnet.Path{})
 	rareKeyframes(rate)(&l)
 	l.stream.middle = middleShare
 	w.start(l)
-	narrow, witnesses, narrowTo := w.seatBehindLinks(8)
+	narrow, witnesses, narrowTo := w.seatBehindLinks(8, shortestQueue, longestQueue)
 	capacity := between(w, 1.3, 1.5) * float64(rate)
 	narrowTo(capacity)
 	time.Sleep(3 * time.Second)

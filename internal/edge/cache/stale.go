@@ -46,7 +46,7 @@ func (c *Cursor) Waited(now mono.Time) time.Duration {
 	return max(now.Sub(f.arrived)-c.held(now), 0)
 }
 
-// SkipStale has a viewer that falls behind as it waits for a lower layer do without disposable frames. If that is not enough,
+// SkipStale has a viewer that falls behind do without the upper temporal levels. If that is not enough,
 // it leaps to a keyframe that the backlog would make late, or gives up the rest of a group that is.
 // A frame with none behind it is never given up, since the picture may rest on it.
 // If the keyframe that it counted on does not come, the viewer takes the group up again, and catches up as a joiner does.
