@@ -153,7 +153,7 @@ The lab's judge counts each missing frame as frozen time, so by its count this i
 | The link falls to 65 to 75% of the only layer, and no keyframe comes | Result |
 |---|---|
 | The schedule `halved-link`, disposable frames alone | 5 of 12 seeds have a gap over 0.5 s. In the one that was traced it was 2.5 s |
-| With the middle level | None of 20 |
+| With the middle level | 4 of 200, all traced ones behind [a short queue](bugs/halved-link-with-a-short-queue.md) |
 | Chromium, from 2 Mbit/s to 800 kbit/s under a stream of 1.2 | A longest gap of 174 ms, and every picture equal to ffmpeg's |
 
 ## A frame that is lost for good
