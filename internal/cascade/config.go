@@ -93,6 +93,8 @@ type Config struct {
 	Records []string
 	// Seatless marks one that seats no viewers. Front doors never hear of its load.
 	Seatless bool
+	// BothRelays has an edge feed from its standby relay too, all the time.
+	BothRelays bool
 	// WallClock starts epochs and timelines. The default is time.Now.
 	WallClock func() time.Time
 	// Host is the machine; the zero Host is the real one.

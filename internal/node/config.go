@@ -44,6 +44,7 @@ type Config struct {
 	MaxPackets    int      `help:"The packets a second that an edge's link carries, both ways together. The edge fills 82% of them, or 78% if it has a front door."`
 	Shards        int      `help:"Goroutines that carry media (default: one per core)."`
 	NoMigration   bool     `help:"Give this edge's sessions no backup edges, and back up no others. Viewers must then ask again when their edge fails or drains."`
+	BothRelays    bool     `help:"Feed this edge from two relays at once, so that a slow or dead one delays nothing. It doubles what the relays send to it."`
 	Unsegmented   bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
 	Public        bool     `help:"Let anyone watch at this front door, without a token."`
 	RevokedFile   string   `placeholder:"FILE" help:"Lists holders and tokens to shut out, one a line. It is read again every second."`

@@ -87,7 +87,7 @@ func (n *Node) startRole(role fleet.Role) error {
 	config := cascade.Config{
 		Name: p.Name, Alias: n.self.Alias(), Zone: p.Zone, Tier: tiers[role], Parents: n.parents, Standing: n.standing, Stopped: n.fleet.Stopped,
 		Via: p.via, Host: n.machine.Host, Election: n.machine.Election, AlwaysSelective: n.machine.AlwaysSelective, Protocol: n.protocol, Log: n.log,
-		Workers:   p.Shards,
+		Workers: p.Shards, BothRelays: p.BothRelays,
 		Keys:      cascade.Keys{Current: n.ring.PSKName, Lookup: n.ring.PSK},
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },
 	}

@@ -50,6 +50,7 @@ func newReceiver(config Config, role role, sink feed.Sink) *receiver {
 	r := &receiver{core: newCore(config, sink), role: role}
 	r.parents = upstream.New(r.self, r, r.port, r.feeds, config.Random, config.Log)
 	r.parents.StreamsPerTrunk = cmp.Or(config.StreamsPerTrunk, r.parents.StreamsPerTrunk)
+	r.parents.BothRelays = config.BothRelays
 	r.monitor = health.NewMonitor(r.self, r.feeds, r.parents, r.served)
 	r.arbiter = election.NewArbiter(r.feeds, config.Election)
 	return r
@@ -152,7 +153,7 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 	if report.Drained = r.standing.Drained; report.Drained {
 		return // what reaches a drained node reaches no viewer
 	}
-	if r.feeds.Selective() && report.Active {
+	if r.feeds.Selective() && report.Active && !r.parents.Helps(to) { // or they would be counted twice
 		report.Audiences = r.role.ownAudiences()
 	}
 	if report.Heard = r.common.heard; to.Tier == topology.Origin {

@@ -38,10 +38,11 @@ type Config struct {
 	MaxStreams      int
 	MaxRecords      int
 
-	Sink     feed.Sink   // an edge's
-	Missed   feed.Missed // an edge's, or nil
-	Records  []string    // the patterns of the broadcasts that the leaf's packager records, as in wire.Demand
-	Seatless bool        // the leaf seats no viewers, and so reports no load
+	Sink       feed.Sink   // an edge's
+	Missed     feed.Missed // an edge's, or nil
+	Records    []string    // the patterns of the broadcasts that the leaf's packager records, as in wire.Demand
+	BothRelays bool        // as in upstream.Parents
+	Seatless   bool        // the leaf seats no viewers, and so reports no load
 }
 
 // Node is what every tier does. Only one goroutine may use a node at a time.

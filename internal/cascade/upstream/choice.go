@@ -71,9 +71,10 @@ func (u *Parents) Choose(now mono.Time) {
 	u.choosePrimary(now)
 	reserve := u.chooseReserve()
 	u.hedge(now, reserve)
+	u.askStandby(now)
 	for _, p := range u.linked {
 		if p.isRelay() {
-			p.Link.active = p == u.choice.primary || now < p.Link.releaseAt && p.Link.alive(now)
+			p.Link.active = p == u.choice.primary || u.Helps(p) || now < p.Link.releaseAt && p.Link.alive(now)
 		}
 	}
 	hopeful := u.keepRelays(now, reserve)
@@ -195,7 +196,7 @@ func (u *Parents) stuck(now mono.Time) bool {
 	if untried != nil && !untried.holdOff.Running(now) && !ownFault {
 		limit = min(limit, stuckBesideFit+2*max(current.window.leastRTT, untried.Link.rtt))
 	}
-	return slices.ContainsFunc(u.feeds.All(), func(f *feed.Feed) bool {
+	return u.masksLoss(now) || slices.ContainsFunc(u.feeds.All(), func(f *feed.Feed) bool {
 		since, stalled := f.Stalled()
 		return stalled && now.Sub(max(since, u.choice.chosenAt)) > limit && !u.fetching(now, f) && u.supplier(now, f) != nil
 	})

@@ -1,7 +1,7 @@
 // Package upstream is the side of a relay or an edge that faces its parents.
 //
 // Parents remembers whom the node may dial, and holds a Link to a few of them (link.go). It chooses which of
-// those feed the node (choice.go), and asks them for missing chunks at a pace that the links can carry (repair.go).
+// those feed the node (choice.go, standby.go), and asks them for missing chunks at a pace that the links can carry (repair.go).
 package upstream
 
 import (
@@ -71,6 +71,9 @@ type Parent struct {
 type Parents struct {
 	// StreamsPerTrunk is topology.StreamsPerTrunk. Only tests lower it.
 	StreamsPerTrunk int
+	// BothRelays has an edge feed from its standby relay all the time, so that a slow or dead relay delays nothing.
+	// It is off because it doubles the relays' output. Turn it on where their links have that room. See journal/slow-relays.md.
+	BothRelays bool
 
 	self   topology.Peer
 	owner  Owner
@@ -87,6 +90,7 @@ type Parents struct {
 	zoneTrunks int
 	arbiter    bool // it would be a trunk however few the streams
 	choice     choice
+	help       help
 	repairs    repairs
 }
 

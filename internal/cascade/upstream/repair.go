@@ -86,6 +86,11 @@ func (u *Parents) RequestMissing(now mono.Time) (next mono.Time) {
 // supplier returns the link that can fill the feed's first hole, if it has one.
 func (u *Parents) supplier(now mono.Time, f *feed.Feed) *Link {
 	if _, blocked := f.Blocked(); blocked {
+		if l := u.firstSupplier(); l != nil && l.feeding(now) {
+			if held := l.holding(f); held != nil && held.End > f.Next() {
+				return l
+			}
+		}
 		if l, held := u.furthest(now, f, (*Link).feeding); held != nil && held.End > f.Next() {
 			return l
 		}

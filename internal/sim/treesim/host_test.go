@@ -91,7 +91,7 @@ func (h *host) start() {
 	}
 	node := tree.New(tree.Config{
 		Election: timing, AlwaysSelective: w.selective, MaxStreams: w.maxStreams, MaxRecords: w.maxRecords, StreamsPerTrunk: w.streamsPerTrunk,
-		Self: h.Peer, Network: h, Sink: h.sink, Seatless: h.seatless,
+		Self: h.Peer, Network: h, Sink: h.sink, Seatless: h.seatless, BothRelays: w.bothRelays,
 		Random: rand.New(rand.NewPCG(w.random.Uint64(), 0)), Log: w.log(h.Name),
 	})
 	h.node = node

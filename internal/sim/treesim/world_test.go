@@ -37,12 +37,13 @@ func TestMain(m *testing.M) {
 
 // world is a fleet, its senders and its viewers, on one virtual clock.
 type world struct {
-	seed    uint64
-	random  *rand.Rand
-	now     mono.Time
-	events  events
-	posted  uint64
-	inEvent bool
+	bothRelays bool // edges feed from their standbys too
+	seed       uint64
+	random     *rand.Rand
+	now        mono.Time
+	events     events
+	posted     uint64
+	inEvent    bool
 
 	hosts                  []*host
 	origins, relays, edges []*host
