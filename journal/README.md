@@ -45,6 +45,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Two answers need a majority of the voters](answers-need-a-majority.md)
 - [Adjacent releases share a fleet](adjacent-releases.md)
 - [Zones that are far apart](far-zones.md)
+- [Masking a slow relay](slow-relays.md)
 - [Sessions outlive their zone](lost-zones.md)
 - [A stream goes only where it is watched](subscriptions.md)
 - [Splitting the tree into parts](tree-split.md)
@@ -196,6 +197,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Simulations that fail by chance](steady-seeds.md)
 - [Fitting the checks into 15 minutes on two cores](ci-time.md)
 - [A manual by task, held to the code and the journal](manual-layout.md)
+- [The lab's shaped links, small screens and waiting crowds](lab-links-and-screens.md)
 - [A quick run of the tests, and a full one](quick-tests.md)
 - [A session at an edge has three parts](session-parts.md)
 - [The owner, the backup and the arbiter are packages](backup-roles.md)

@@ -93,7 +93,7 @@ func Start(config Config) (*Audience, error) {
 	return a, nil
 }
 
-// Add starts a viewer, which sends its offer at once.
+// Add starts a viewer, which sends its offer at once unless it waits for the broadcast.
 func (a *Audience) Add(spec Spec) (*Viewer, error) {
 	// Viewers are dealt by a hash, since scenarios deal groups in patterns that would load some workers only.
 	const golden = 0x9e3779b97f4a7c15
@@ -104,7 +104,11 @@ func (a *Audience) Add(spec Spec) (*Viewer, error) {
 	}
 	w.post(func() {
 		w.admit(v)
-		v.do(v.join)
+		if spec.Waits {
+			v.do(v.beginWaiting)
+		} else {
+			v.do(v.join)
+		}
 	})
 	return v, nil
 }

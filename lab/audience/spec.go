@@ -32,7 +32,9 @@ type Spec struct {
 	Offload bool
 	// FeedbackInterval is the time between transport-cc reports; zero means a browser's.
 	FeedbackInterval time.Duration
-	// Stay is how long after its first request the viewer leaves; zero means when it is told to.
+	// Waits has it look at a Spillway door's list of streams as the player does, and send no offer until one is live.
+	Waits bool
+	// Stay is how long after its arrival the viewer leaves; zero means when it is told to.
 	Stay    time.Duration
 	Conduct Conduct
 }
@@ -65,12 +67,12 @@ func (s *Spec) target() (viewer.Target, error) {
 	if err != nil {
 		return target, err
 	}
-	layers := make([]int, len(s.Streams))
+	wishes := target.Wishes()
+	if len(wishes) != len(s.Streams) {
+		return target, fmt.Errorf("it wants %d streams, but %s serves %d", len(s.Streams), s.URL, len(wishes))
+	}
 	for i, want := range s.Streams {
-		layers[i] = want.Layer
+		wishes[i].Layer, wishes[i].Height, wishes[i].Paused = want.Layer, want.Height, want.Paused
 	}
-	if served := len(target.Streams()); served != len(layers) {
-		return target, fmt.Errorf("it wants %d streams, but %s serves %d", len(layers), s.URL, served)
-	}
-	return target.WithLayers(layers)
+	return target.With(wishes)
 }

@@ -1,6 +1,8 @@
 package audience
 
 import (
+	"context"
+	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -38,6 +40,10 @@ type Viewer struct {
 	path    path
 	spec    Spec
 	browser *browser
+
+	stopWaiting context.CancelFunc // nil unless it has waited for the broadcast
+	waitedFrom  mono.Time
+	looks       atomic.Int32 // at the list of streams
 }
 
 func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
@@ -57,7 +63,7 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 	spec.Browser = spec.Conduct != Roam
 	config := viewer.Config{
 		Target: target, Offer: viewer.BrowserOffer(len(spec.Streams), spec.Sounds), Options: spec.Options,
-		Identity: a.identity, Patient: true, Stock: spec.NeverAsks, FeedbackInterval: spec.FeedbackInterval, Seed: seed, PlayoutDelay: v.scribe.playoutDelay,
+		Identity: a.identity, Patient: true, Lines: !spec.NeverAsks, Stock: spec.NeverAsks, FeedbackInterval: spec.FeedbackInterval, Seed: seed, PlayoutDelay: v.scribe.playoutDelay,
 	}
 	if spec.Witness {
 		config.Tap = v.scribe.tap
@@ -73,12 +79,19 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 func (v *Viewer) Leave() { v.post(v.leave) }
 
 func (v *Viewer) join(now mono.Time) {
+	if v.scribe.Viewer != nil { // it left while it waited
+		return
+	}
 	recorder := v.worker.judge
 	if !v.spec.Conduct.Judged() {
 		recorder = v.worker.unjudged
 	}
 	v.scribe.Viewer = recorder.Join(v.audience.time(now), v.spec.Profile)
-	if v.spec.Stay > 0 {
+	if v.spec.Waits {
+		v.stopWaiting()
+		v.stuck = false
+		v.scribe.Waited(v.audience.time(now), now.Sub(v.waitedFrom), int(v.looks.Load()))
+	} else if v.spec.Stay > 0 {
 		v.leaveAt = now.Add(v.spec.Stay)
 	}
 }
@@ -87,6 +100,7 @@ func (v *Viewer) leave(now mono.Time) {
 	if v.left {
 		return
 	}
+	v.join(now) // one that is still waiting counts as having had no video
 	v.left, v.actAt, v.leaveAt = true, mono.Never, mono.Never
 	v.core.Close()
 	v.browser.close()

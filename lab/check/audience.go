@@ -76,6 +76,10 @@ type Profile struct {
 type Want struct {
 	Stream string
 	Layer  int
+	// Height, unless it is zero, is how many pixels high the video is shown. Spared is how many of the wanted layers are larger than that takes.
+	Height, Spared int
+	// Paused wants the audio alone. It is then held to the promises in the video's place.
+	Paused bool
 }
 
 // Join begins a viewer's record at its first request.

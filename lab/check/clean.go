@@ -91,7 +91,7 @@ func (t *trial) bitrateShare(v *record.Viewer) (share float64, measured bool) {
 	for i := range v.Lines {
 		line := &v.Lines[i]
 		layers := t.sender(line.Stream).Layers
-		if len(layers) == 0 {
+		if len(layers) == 0 || line.Paused {
 			continue
 		}
 		for l := range min(len(layers), len(line.Settled)) {

@@ -64,6 +64,8 @@ func (t *trial) measure(v *Verdict, taints []Taint) readings {
 	t.measureStreams(r)
 	t.measureLoad(r, v.Timeline.Joins)
 	t.measureLinks(r, v.Timeline.Joins)
+	t.measureSavings(r)
+	t.measureKickoff(r)
 	t.measureBalance(r)
 	t.measureClocks(r)
 	return r

@@ -47,7 +47,7 @@ func (v *Viewer) Video(now time.Time, line int, payloads [][]byte) {
 		}
 		previous, begun := p.video.last, p.video.begun
 		truth, err := p.reader.Finish()
-		if !v.admit(at, line, &p.video, truth, err) {
+		if !v.admit(at, line, &p.video, truth, err) || v.account.Lines[line].Paused {
 			return
 		}
 		if begun {
@@ -79,9 +79,22 @@ func (v *Viewer) Audio(now time.Time, line int, payload []byte) {
 			}
 			v.noteSilence(at, line)
 			account := &v.account.Lines[line]
+			if account.Paused {
+				v.standIn(at, line, previous, truth)
+			}
 			p.heard, account.FirstAudio = at, cmp.Or(account.FirstAudio, at)
 		}
 	})
+}
+
+// standIn has a paused line's audio take the place of its video, so that its start and its gaps are held to the same limits.
+func (v *Viewer) standIn(at record.Millis, line int, previous chain, truth synth.Truth) {
+	if previous.begun {
+		v.noteGap(at, line, previous.last, truth)
+	} else {
+		v.account.Lines[line].Start = v.stall(line, v.account.From, at, 0)
+	}
+	v.pictures[line].arrived, v.lastFrame = at, at
 }
 
 // movedAround reports whether the viewer has changed edges since shortly before a moment.
@@ -194,13 +207,15 @@ func (v *Viewer) endLateness(line int) {
 func (v *Viewer) closePicture(at record.Millis, line int) {
 	p, account := &v.pictures[line], &v.account.Lines[line]
 	v.noteSilence(at, line)
-	if !p.video.begun {
+	if account.Paused && !p.audio.begun || !account.Paused && !p.video.begun {
 		account.Start = v.stall(line, v.account.From, at, 0)
 		account.Start.Open = true
 		return
 	}
 	v.endLateness(line)
-	account.Lowered = max(0, account.Layer-int(p.video.last.Layer))
+	if !account.Paused {
+		account.Lowered = max(0, account.Layer-int(p.video.last.Layer))
+	}
 	v.group.Watched += (at - account.Start.To).Duration()
 	if at-p.arrived >= shortestGap {
 		gap := v.stall(line, p.arrived, at, p.video.last.Frame)

@@ -60,7 +60,7 @@ func newViewer(now time.Time, p Profile, d *Recorder) *Viewer {
 		v.pictures[line].lostAt = longAgo
 		v.pictures[line].video.tag = synth.TagOf(want.Stream)
 		v.pictures[line].audio.tag = synth.TagOf(want.Stream)
-		v.account.Lines = append(v.account.Lines, record.Line{Stream: want.Stream, Layer: want.Layer})
+		v.account.Lines = append(v.account.Lines, record.Line{Stream: want.Stream, Layer: want.Layer - want.Spared, Spared: want.Spared, Paused: want.Paused})
 	}
 	v.beginSearch(v.account.From)
 	return v
@@ -82,6 +82,11 @@ func (v *Viewer) Asking(now time.Time) {
 		v.lastRequest, v.refused = at, false
 		v.recorder.tally.Offers.Add(at, 1)
 	})
+}
+
+// Waited notes how long the viewer waited for the broadcast before its first request, and how often it looked.
+func (v *Viewer) Waited(now time.Time, d time.Duration, looks int) {
+	v.update(now, func(record.Millis) { v.account.Waited, v.account.Looks = record.ToMillis(d), looks })
 }
 
 // Request is an offer that a viewer has sent.

@@ -16,6 +16,9 @@ type Viewer struct {
 	Sessions   []Session `json:"sessions"`
 	Lines      []Line    `json:"lines"`
 	Reasons    []Reason  `json:"reasons,omitempty"`
+	// Waited is how long it looked at the list of streams before its first request, and Looks how often.
+	Waited Millis `json:"waited,omitempty"`
+	Looks  int    `json:"looks,omitempty"`
 	// Flaws holds the first few flaws, and FlawCount counts them all.
 	Flaws     []Flaw `json:"flaws,omitempty"`
 	FlawCount int    `json:"flaw_count,omitempty"`
@@ -63,6 +66,9 @@ type Reason struct {
 type Line struct {
 	Stream string `json:"stream"`
 	Layer  int    `json:"layer"` // the highest wanted
+	// Spared is how many layers above that it would have wanted, but for its size. Paused says that it wanted only the audio, which Start and Gaps then describe.
+	Spared int  `json:"spared,omitempty"`
+	Paused bool `json:"paused,omitempty"`
 	// Lowered is how many layers below that its last frame was.
 	Lowered int `json:"lowered,omitempty"`
 	// Start lasts from the viewer's first request to its first frame, or until it left.

@@ -19,11 +19,14 @@ type cast struct {
 	configs []senders.Config
 	senders []*senders.Sender // in the same order
 	matches matches
+	// kickOff is set if the senders start during the run. Started is closed when they have, or never will.
+	kickOff func(context.Context) error
+	started chan struct{}
 }
 
-// startCast returns once every sender is live. It waits for the server until the run is over.
+// startCast returns once every sender is live, unless they are to start at a kickoff. It waits for the server until the run is over.
 func startCast(ctx context.Context, s *scenario.Scenario, server Server, start time.Time) (*cast, error) {
-	c := &cast{configs: slices.Clone(s.Senders)}
+	c := &cast{configs: slices.Clone(s.Senders), started: make(chan struct{})}
 	if slices.ContainsFunc(s.Faults, func(f scenario.Fault) bool { return f.Do == scenario.DegradeSender }) {
 		for i := range c.configs {
 			c.configs[i].Link = cmp.Or(c.configs[i].Link, &link.Settings{})
@@ -35,6 +38,17 @@ func startCast(ctx context.Context, s *scenario.Scenario, server Server, start t
 		Doors: server.Doors, Broadcast: server.Broadcast, Endpoint: server.URL, Token: server.Token,
 		Wait: true, Start: start, Seed: s.Seed,
 	}
+	if s.Kickoff > 0 {
+		c.kickOff = func(ctx context.Context) (err error) {
+			defer close(c.started)
+			if sleepUntil(ctx, start.Add(s.Kickoff)) {
+				c.senders, err = senders.StartAll(ctx, options, c.configs)
+			}
+			return err
+		}
+		return c, nil
+	}
+	defer close(c.started)
 	err := c.matches.open(ctx, s, options)
 	if err == nil {
 		c.senders, err = senders.StartAll(ctx, options, c.configs)
@@ -48,6 +62,7 @@ func startCast(ctx context.Context, s *scenario.Scenario, server Server, start t
 
 // disturb begins a fault on one sender, or on all.
 func (c *cast) disturb(f *scenario.Fault) (undo, error) {
+	<-c.started
 	set := func(on bool) (err error) {
 		for i, sender := range c.senders {
 			if f.Stream == "" || f.Stream == sender.Stream() {
@@ -81,10 +96,20 @@ func setFault(sender *senders.Sender, config senders.Config, f *scenario.Fault, 
 }
 
 // origin returns the name of the origin that holds the first sender.
-func (c *cast) origin() string { return c.senders[0].Origin() }
+func (c *cast) origin() string {
+	if <-c.started; len(c.senders) == 0 {
+		return ""
+	}
+	return c.senders[0].Origin()
+}
 
 // sent returns the bytes that the senders have sent so far.
 func (c *cast) sent() (bytes int64) {
+	select {
+	case <-c.started:
+	default:
+		return 0
+	}
 	for _, sender := range c.senders {
 		bytes += sender.Record().Uplink.Total()
 	}

@@ -110,7 +110,7 @@ func (c *crowd) spec(visit scenario.Visit) audience.Spec {
 		spec.Conduct = audience.Stock
 	}
 	for line, watch := range g.Watch {
-		spec.Streams = append(spec.Streams, check.Want(watch))
+		spec.Streams = append(spec.Streams, c.scenario.Want(watch))
 		if c.scenario.Sender(watch.Stream).Audio > 0 {
 			spec.Sounds = line + 1
 		}
@@ -124,6 +124,7 @@ func (c *crowd) spec(visit scenario.Visit) audience.Spec {
 		spec.URL = strings.ReplaceAll(c.server.URL, "{stream}", spec.Streams[0].Stream)
 		return spec
 	}
+	spec.Waits = visit.Arrive < c.scenario.Kickoff && spec.Conduct != audience.Stock && spec.Conduct.Judged()
 	doors := c.server.Doors
 	first := c.turn % len(doors)
 	c.turn++

@@ -64,6 +64,9 @@ func (p *play) run(parent context.Context) (*record.Record, error) {
 	if p.cast != nil {
 		tasks.Go(func() error { return p.cast.matches.play(ctx) })
 	}
+	if p.cast != nil && p.cast.kickOff != nil {
+		tasks.Go(func() error { return p.cast.kickOff(ctx) })
+	}
 	if idle := p.scenario.Fleet.Idle(); p.fleet != nil && (p.scenario.Matches != nil || idle != "") {
 		tasks.Go(func() error { p.fleet.followCarriage(ctx, p.start, idle); return nil })
 	}

@@ -26,6 +26,8 @@ type Scenario struct {
 	AudienceProcesses int `yaml:"audience_processes"`
 	// Offload lets viewers' sockets take a segmented send whole (UDP_GRO).
 	Offload bool `yaml:"offload"`
+	// Kickoff is when the senders start, if not before the run. Viewers who come earlier wait for that as the player does.
+	Kickoff time.Duration `yaml:"kickoff"`
 	// Stock is the share of each group that never asks again, unless the group has a conduct of its own.
 	Stock link.Share `yaml:"stock"`
 
@@ -75,6 +77,20 @@ type Conduct struct{ audience.Conduct }
 type Watch struct {
 	Stream string `yaml:"stream"`
 	Layer  int    `yaml:"layer"`
+	// Height is how many pixels high the video is shown, if the viewer says so. Paused wants the audio alone, as a hidden player does.
+	Height int  `yaml:"height"`
+	Paused bool `yaml:"paused"`
+}
+
+// Want returns what the judge is to expect of a viewer who watches so.
+func (s *Scenario) Want(w Watch) check.Want {
+	want := check.Want{Stream: w.Stream, Layer: w.Layer, Height: w.Height, Paused: w.Paused}
+	if w.Height > 0 {
+		if enough := slices.IndexFunc(s.Sender(w.Stream).Heights(), func(height int) bool { return height >= w.Height }); enough >= 0 {
+			want.Spared = max(w.Layer-enough, 0)
+		}
+	}
+	return want
 }
 
 // Wave is a share of the viewers who arrive at random between two moments.
@@ -129,14 +145,15 @@ func tidewaterMix() []Group {
 	clean := link.Settings{Delay: oneWay}
 	fast := link.Settings{Delay: oneWay, Loss: 0.002}
 	thin := link.Settings{Delay: oneWay, Loss: 0.01, Burst: 4, Rate: 3500 * link.Kbit, Queue: 200 * time.Millisecond}
-	everything := []Watch{{"game", top}, {"cam1", 0}, {"cam2", 0}, {"cam3", 0}}
+	best := func(stream string) Watch { return Watch{Stream: stream, Layer: top} }
+	everything := []Watch{best("game"), {Stream: "cam1"}, {Stream: "cam2"}, {Stream: "cam3"}}
 	return []Group{
 		{Name: "witnesses", Share: 0.10, Witness: true, Watch: everything, Link: clean},
 		{Name: "everything", Share: 0.50, Watch: everything, Link: fast},
-		{Name: "game", Share: 0.20, Watch: []Watch{{"game", top}}, Link: fast},
-		{Name: "cam1", Share: 0.07, Watch: []Watch{{"cam1", top}, {"game", 0}}, Link: fast},
-		{Name: "cam2", Share: 0.02, Watch: []Watch{{"cam2", top}, {"game", 0}}, Link: fast},
-		{Name: "cam3", Share: 0.01, Watch: []Watch{{"cam3", top}, {"game", 0}}, Link: fast},
-		{Name: "thin", Share: 0.10, Watch: []Watch{{"game", top}}, Link: thin},
+		{Name: "game", Share: 0.20, Watch: []Watch{best("game")}, Link: fast},
+		{Name: "cam1", Share: 0.07, Watch: []Watch{best("cam1"), {Stream: "game"}}, Link: fast},
+		{Name: "cam2", Share: 0.02, Watch: []Watch{best("cam2"), {Stream: "game"}}, Link: fast},
+		{Name: "cam3", Share: 0.01, Watch: []Watch{best("cam3"), {Stream: "game"}}, Link: fast},
+		{Name: "thin", Share: 0.10, Watch: []Watch{best("game")}, Link: thin},
 	}
 }

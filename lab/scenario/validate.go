@@ -194,6 +194,10 @@ func (s *Scenario) validateGroups(at place) {
 		here.key("matches").require(!g.Matches || len(g.Watch) == 0 && s.Matches != nil, "a group that watches matches needs the scenario to have some, and can watch nothing else")
 		for j, watch := range g.Watch {
 			s.requireLayer(here.key("watch").item(j), watch.Stream, watch.Layer)
+			line, sender := here.key("watch").item(j), s.Sender(watch.Stream)
+			line.whole("height")
+			line.require(watch.Height >= 0, "a height cannot be negative")
+			line.require(!watch.Paused || !g.Witness && sender != nil && sender.Audio > 0, "a paused stream needs audio, and cannot be a witness's")
 		}
 		here.key("link").report(g.Link.Validate())
 		perfect := g.Link.Loss+g.Link.Reorder+g.Link.Duplicate == 0 && g.Link.Rate == 0 && g.Link.Cut == 0 && len(g.Link.Drop) == 0
@@ -223,6 +227,8 @@ func (s *Scenario) validateTimes(file place) {
 			"a wave may leave from %v after its last arrival to the end of the run", shortestStay)
 		total += w.Share
 	}
+	file.key("kickoff").require(s.Kickoff == 0 || s.Kickoff > 0 && s.Kickoff <= s.Duration-shortestStay && s.Matches == nil,
+		"the kickoff must come %v before the end or earlier, and cannot go with matches", shortestStay)
 	requireWhole(file.key("arrivals"), "arrivals", total)
 	file.key("churn").require(s.Churn.Share == 0 || (s.Churn.Stay >= shortestStay && s.Churn.Stay <= maxDuration),
 		"churn needs a stay from %v to %v", shortestStay, maxDuration)

@@ -198,6 +198,15 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
+// Heights returns those of the layers' pictures, from the lowest layer.
+func (c Config) Heights() (heights []int) {
+	c = c.withDefaults()
+	for _, i := range c.byRate() {
+		heights = append(heights, c.Layers[i].Height)
+	}
+	return heights
+}
+
 // byRate returns the layers' indexes, from the lowest rate to the highest.
 func (c Config) byRate() []int {
 	order := make([]int, len(c.Layers))
