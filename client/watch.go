@@ -41,6 +41,8 @@ type WatchOptions struct {
 	Wait bool
 	// Mute leaves out the sound.
 	Mute bool
+	// AV1 says that the program can decode that. It then gets AV1 wherever the stream has it.
+	AV1 bool
 	// TCP takes the media over TCP from the start. Otherwise TCP is used when UDP gets no answer.
 	TCP bool
 	// OnRefusal hears why there is no picture while the viewer keeps trying: each refusal, and within 3 s its own reasons
@@ -105,6 +107,9 @@ func (o WatchOptions) config(endpoint string) (viewer.Config, error) {
 	offer := viewer.NewOffer(streams, streams)
 	if o.Mute {
 		offer = viewer.NewOffer(streams, 0)
+	}
+	if o.AV1 {
+		offer = offer.WithAV1()
 	}
 	identity, err := transport.NewIdentity()
 	return viewer.Config{

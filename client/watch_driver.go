@@ -18,12 +18,12 @@ import (
 // Frame is one picture or one packet of sound, ready for a decoder. The receiver owns it.
 type Frame struct {
 	Stream string
-	Codec  string // "H264", "VP8" or "opus"
+	Codec  string // "H264", "VP8", "AV1" or "opus"
 	// Key marks a frame that needs no earlier one. Sound always is.
 	Key bool
 	// Timestamp is the RTP timestamp: 90 kHz for video and 48 kHz for sound.
 	Timestamp uint32
-	// Data is an Annex B access unit, a VP8 frame or an Opus packet.
+	// Data is an Annex B access unit, a VP8 frame, an AV1 temporal unit or an Opus packet.
 	Data []byte
 	// Messages are those that a back end has posted to the stream, and that belong with this picture. Each comes once.
 	// A viewer's first picture has the latest from before it joined.

@@ -18,7 +18,7 @@ const IDLE_OFFER = [
 async function liveCluster(t, size) {
   const cluster = await Cluster.start(t, size);
   const sender = await openSite(t, 'chromium', cluster.door);
-  await sender('publishVP8', 'game', cluster.publishToken);
+  await sender('publishNumbers', 'game', cluster.publishToken);
   await cluster.live('game');
   return cluster;
 }

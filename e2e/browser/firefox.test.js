@@ -6,7 +6,7 @@ import { openSite } from './support/site.js';
 test('Firefox gets a picture in 30 joins of 30, and outlives four edges', async (t) => {
   const cluster = await Cluster.start(t, { edges: 5 });
   const sender = await openSite(t, 'chromium', cluster.door);
-  await sender('publishVP8', 'game', cluster.publishToken);
+  await sender('publishNumbers', 'game', cluster.publishToken);
   await cluster.live('game');
   const call = await openSite(t, 'firefox', cluster.door);
 

@@ -91,7 +91,7 @@ test('Chromium goes on past a disposable frame that is lost for good, whichever 
 test("Firefox goes on past such a frame of the publish page's VP8", async (t) => {
   const cluster = await Cluster.start(t, { edges: 1 });
   const [sender, call] = await Promise.all([openSite(t, 'chromium', cluster.door), openSite(t, 'firefox', cluster.door)]);
-  await sender('publishVP8', 'game', cluster.publishToken);
+  await sender('publishNumbers', 'game', cluster.publishToken);
   await cluster.live('game');
   const lose = await watchThroughHoles(t, cluster, call);
   await lose(() => true);

@@ -9,7 +9,7 @@ for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
   test(`${browser} gives receipts, and so is asked for keyframes again and again`, async (t) => {
     const cluster = await Cluster.start(t, { edges: 1 });
     const sender = await openSite(t, browser, cluster.door);
-    await sender('publishVP8', 'game', cluster.publishToken);
+    await sender('publishNumbers', 'game', cluster.publishToken);
     await cluster.live('game');
     const call = await openSite(t, 'chromium', cluster.door);
     await until('three requests', async () => {

@@ -22,6 +22,7 @@ const (
 	H264 Codec = iota + 1
 	VP8
 	Opus
+	AV1
 	// CodecLimit is above every codec.
 	CodecLimit
 )
@@ -35,6 +36,8 @@ func (c Codec) String() string {
 		return "VP8"
 	case Opus:
 		return "opus"
+	case AV1:
+		return "AV1"
 	}
 	return "unknown"
 }

@@ -11,6 +11,7 @@ import (
 	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/av1"
 	"spillway.example/spillway/internal/media/timed"
 )
 
@@ -36,6 +37,7 @@ type carrier struct {
 func (c *carrier) join(stream *timed.Stream, latest timed.Message) {
 	stream.Add(timed.Entry{Message: latest})
 	c.stream, c.posts, c.writer = stream, rate.NewLimiter(messagesPerSecond, messageBurst), timed.NewWriter(stream.Log().Latest())
+	c.writer.AddToAV1 = av1.WithUserData
 	c.carried.Store(c.writer.Carried())
 }
 
@@ -110,8 +112,8 @@ func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 	switch repeated := log.UpToRepeatOf(post.Message); {
 	case repeated != nil:
 		return copyOf(repeated), nil
-	case !s.sendsH264.Load():
-		return timed.Copy{}, signal.Refuse(signal.UnsupportedCodec, "messages travel in H.264 video, and %s has none", post.Stream.Stream)
+	case !s.takesMessages.Load():
+		return timed.Copy{}, signal.Refuse(signal.UnsupportedCodec, "messages travel in H.264 or AV1 video, and %s has none", post.Stream.Stream)
 	case len(log.Owed().After(c.carried.Load())) >= timed.MaxWaiting:
 		return timed.Copy{}, signal.Refuse(signal.RateLimited, "%d messages are waiting for the stream's next frame", timed.MaxWaiting)
 	case len(log.Owed().After(c.sent.Load())) >= timed.MaxUnsent:

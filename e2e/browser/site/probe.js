@@ -214,14 +214,26 @@ export function takenFingerprints() {
  * @param {string} stream
  * @param {string} token
  */
-export async function publishVP8(stream, token) {
+export async function publishNumbers(stream, token, codec = 'VP8') {
   /** @type {typeof import('../../../web/assets/publish/publisher.js')} */
   const { Publisher } = await import(`${server}/assets/publish/publisher.js`);
   const context = contextOf(320, 180);
   let number = 0;
   setInterval(() => drawNumber(context, ++number), 1000 / 30);
   const { Doors } = await import(`${server}/assets/common/doors.js`);
-  new Publisher({ doors: new Doors(server, token), broadcast: 'cup', stream, media: context.canvas.captureStream(), codec: 'VP8', simulcast: false });
+  new Publisher({ doors: new Doors(server, token), broadcast: 'cup', stream, media: context.canvas.captureStream(), codec, simulcast: false });
+}
+
+/** @type {string[]} */
+const texts = [];
+
+export function noteMessages() {
+  player.viewer.addEventListener('message', (event) => texts.push(/** @type {CustomEvent} */ (event).detail.text));
+}
+
+/** Returns the timed messages that have been shown since `noteMessages`. */
+export function messages() {
+  return texts;
 }
 
 /** Returns the codec in which the first video is arriving. */

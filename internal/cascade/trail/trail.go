@@ -15,6 +15,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/av1"
 	"spillway.example/spillway/internal/media/timed"
 )
 
@@ -44,7 +45,11 @@ func (s *Sampler) Digest(frame *media.Frame) (digest int64) {
 		return 0
 	}
 	var sum uint32
-	for _, payload := range frame.Payloads {
+	payloads := frame.Payloads
+	if frame.Codec == media.AV1 {
+		payloads = [][]byte{av1.Coded(payloads)}
+	}
+	for _, payload := range payloads {
 		if !timed.IsUnit(payload) { // each origin adds those to frames of its own choice
 			sum = crc32.Update(sum, crc32.IEEETable, payload)
 		}

@@ -34,7 +34,7 @@ type Format struct {
 
 // Codec returns the format's codec, or 0 if Spillway does not carry it.
 func (f Format) Codec() media.Codec {
-	for _, codec := range []media.Codec{media.H264, media.VP8, media.Opus} {
+	for _, codec := range []media.Codec{media.H264, media.VP8, media.AV1, media.Opus} {
 		if strings.EqualFold(f.Name, codec.String()) {
 			return codec
 		}

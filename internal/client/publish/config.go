@@ -84,8 +84,8 @@ func (c *Config) validate() error {
 	layers := map[media.Codec]int{}
 	for _, layer := range c.Layers {
 		codec := c.codecOf(layer)
-		if codec != media.H264 && codec != media.VP8 {
-			return errors.New("the video codec must be H264 or VP8")
+		if codec != media.H264 && codec != media.VP8 && codec != media.AV1 {
+			return errors.New("the video codec must be H264, VP8 or AV1")
 		}
 		if layers[codec]++; layers[codec] > media.MaxLayers {
 			return fmt.Errorf("a stream has 1 to %d layers in each codec, and %v has more", media.MaxLayers, codec)

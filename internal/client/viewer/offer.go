@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"spillway.example/spillway/internal/client/dial"
+	"spillway.example/spillway/internal/media"
 )
 
 // Offer is the media lines that a viewer offers: one of video for each stream, and then audio.
@@ -42,7 +43,7 @@ var (
 		{Name: "VP9", PayloadType: 100, RTX: 101, Parameters: "profile-id=2"},
 		{Name: "VP9", PayloadType: 35, RTX: 36, Parameters: "profile-id=1"},
 		{Name: "VP9", PayloadType: 37, RTX: 38, Parameters: "profile-id=3"},
-		{Name: "AV1", PayloadType: 45, RTX: 46, Parameters: "level-idx=5;profile=0;tier=0"},
+		{Name: "AV1", PayloadType: 45, RTX: 46, Parameters: "level-idx=5;profile=2;tier=0"},
 		{Name: "AV1", PayloadType: 47, RTX: 48, Parameters: "level-idx=5;profile=1;tier=0"},
 		{Name: "H264", PayloadType: 41, RTX: 42, Parameters: h264 + "f4001f"},
 		{Name: "H264", PayloadType: 104, RTX: 107, Parameters: "packetization-mode=0;profile-level-id=42001f"},
@@ -58,6 +59,18 @@ func NewOffer(streams, sounds int) Offer { return offerOf(video, streams, sounds
 
 // BrowserOffer is NewOffer with the other formats that a browser lists, so that it costs a server as much to read.
 func BrowserOffer(streams, sounds int) Offer { return offerOf(browserVideo, streams, sounds) }
+
+// WithAV1 returns the offer with AV1 first on every video line. A viewer then gets that wherever the stream has it.
+func (o Offer) WithAV1() Offer {
+	lines := slices.Clone(o.lines)
+	for i, line := range lines {
+		if !line.Audio {
+			av1 := dial.Format{Name: media.AV1.String(), PayloadType: 49, RTX: 50, Parameters: "level-idx=5;profile=0;tier=0"}
+			lines[i] = dial.Line{Extensions: line.Extensions, Formats: append([]dial.Format{av1}, line.Formats...)}
+		}
+	}
+	return Offer{lines}
+}
 
 func offerOf(picture dial.Line, streams, sounds int) Offer {
 	return Offer{append(slices.Repeat([]dial.Line{picture}, streams), slices.Repeat([]dial.Line{audio}, min(sounds, streams))...)}

@@ -383,7 +383,7 @@ func TestAnswerWithoutACodecEndsIt(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.door = func(string) (*dial.Grant, error) {
 			grant := w.grant()
-			grant.Answer.Lines[0].Formats = []dial.Format{{Name: "AV1", PayloadType: 45}}
+			grant.Answer.Lines[0].Formats = []dial.Format{{Name: "VP9", PayloadType: 98}}
 			return grant, nil
 		}
 		w.run(time.Second)

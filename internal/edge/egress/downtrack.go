@@ -78,7 +78,7 @@ func newTrack(offered offer.Line) DownTrack {
 	// Receivers assume that no wrap has happened yet, so numbers start in the lower half.
 	first := func() repair.Seq { return 1 + rand.N[repair.Seq](1<<15-1) }
 	l := DownTrack{SSRC: newSSRC(), RTXSSRC: newSSRC(), seq: first(), rtx: first(), numberID: offered.TransportCC}
-	for _, format := range offered.Formats {
+	for _, format := range offered.All() {
 		l.types[format.Codec] = payloadTypes{true, format.PayloadType, format.RTXPayloadType}
 	}
 	return l
@@ -88,7 +88,7 @@ func newTrack(offered offer.Line) DownTrack {
 func NewVideoTrack(offered offer.Line) DownTrack {
 	l := newTrack(offered)
 	l.history.historyRing, l.delayID = new(historyRing), offered.PlayoutDelay
-	if slices.ContainsFunc(offered.Formats, func(f offer.Format) bool { return f.RTXPayloadType == 0 }) {
+	if slices.ContainsFunc(offered.All(), func(f offer.Format) bool { return f.RTXPayloadType == 0 }) {
 		l.exact, l.unpadded, l.numberID = true, true, 0
 	}
 	return l

@@ -13,10 +13,8 @@ func DecoderOf(offered *offer.Viewer, line int) (d cache.Decoder) {
 		return cache.Decoder{Codecs: ^media.Codecs(0), Switches: true}
 	}
 	d.Switches = offered.Firefox || offered.Video[line].PlayoutDelay != 0
-	for _, format := range offered.Video[line].Formats {
-		if format.Codec < media.CodecLimit { // an edge of a later release may have read the offer
-			d.Codecs, d.Smooth[format.Codec] = d.Codecs|media.CodecsOf(format.Codec), format.Smooth
-		}
+	for _, format := range offered.Video[line].All() {
+		d.Codecs, d.Smooth[format.Codec] = d.Codecs|media.CodecsOf(format.Codec), format.Smooth
 	}
 	return d
 }

@@ -56,7 +56,7 @@ func (a *Assembler) endsBefore(p *packet) bool {
 	f := &a.frames
 	restamped := len(f.frame.Payloads) > 0 && p.timestamp != f.frame.Timestamp
 	switch {
-	case !a.config.Foreign || !f.pictured:
+	case !a.config.Foreign || !f.pictured || a.config.Codec == media.AV1: // whose payloads do not show where a frame begins
 		return restamped
 	case a.config.Codec != media.H264:
 		// A frame is cut short only to make way for a keyframe.

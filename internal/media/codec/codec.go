@@ -6,6 +6,7 @@ package codec
 
 import (
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/av1"
 	"spillway.example/spillway/internal/media/codec/h264"
 	"spillway.example/spillway/internal/media/codec/opus"
 	"spillway.example/spillway/internal/media/codec/vp8"
@@ -53,6 +54,8 @@ func FormatOf(c media.Codec) Format {
 		return h264.Format{}
 	case media.VP8:
 		return vp8.Format{}
+	case media.AV1:
+		return av1.Format{}
 	case media.Opus:
 		return opus.Format{}
 	}
@@ -67,6 +70,8 @@ func NewRecutter(c media.Codec, signalled [][]byte) Recutter {
 		return h264.NewRecutter(signalled)
 	case media.VP8:
 		return new(vp8.Recutter)
+	case media.AV1:
+		return new(av1.Recutter)
 	case media.Opus:
 		return opus.Format{}
 	}

@@ -37,13 +37,13 @@ func (m Message) repeats(earlier Message) bool {
 	return m.Key != 0 && m.Key == earlier.Key && m.Text == earlier.Text
 }
 
-// units returns the message's RTP payloads.
-func (m Message) units() [][]byte {
-	units := [][]byte{unit(fmt.Appendf([]byte(uuid), "%0*x%s", serialDigits, m.Serial, m.Text))}
+// userData returns the message as unregistered user data. In H.264, each piece takes one RTP payload.
+func (m Message) userData() [][]byte {
+	data := [][]byte{fmt.Appendf([]byte(uuid), "%0*x%s", serialDigits, m.Serial, m.Text)}
 	if m.Key != 0 {
-		units = append(units, unit(fmt.Appendf([]byte(keyUUID), "%016x", m.Key)))
+		data = append(data, fmt.Appendf([]byte(keyUUID), "%016x", m.Key))
 	}
-	return units
+	return data
 }
 
 func unit(payload []byte) []byte {

@@ -13,6 +13,8 @@ import (
 type Writer struct {
 	// Trail is how much of the video a takeover by the sender may skip.
 	Trail time.Duration
+	// AddToAV1 returns the payloads of an AV1 frame with some unregistered user data. While it is nil, only H.264 gets messages.
+	AddToAV1 func(payloads, data [][]byte) [][]byte
 
 	layers    [media.VideoTracks]layer
 	newest    media.Position            // of any layer
@@ -68,7 +70,7 @@ func (w *Writer) Sent(taken media.Position) uint64 {
 // A keyframe also repeats the latest, all that a viewer who changes layers there may lack, and after a break all that are owed.
 // MayBegin says that a keyframe may be the first of a publication.
 func (w *Writer) Write(now mono.Time, frame *media.Frame, log Log, mayBegin bool) {
-	if frame.Codec != media.H264 {
+	if frame.Codec != media.H264 && (frame.Codec != media.AV1 || w.AddToAV1 == nil) {
 		return
 	}
 	l := &w.layers[frame.Track]
@@ -84,7 +86,7 @@ func (w *Writer) Write(now mono.Time, frame *media.Frame, log Log, mayBegin bool
 	}
 	var units [][]byte
 	for _, entry := range due {
-		more := log.original(entry.Message).units()
+		more := log.original(entry.Message).userData()
 		if len(units)+len(more) > room {
 			break
 		}
@@ -93,14 +95,24 @@ func (w *Writer) Write(now mono.Time, frame *media.Frame, log Log, mayBegin bool
 			w.noteCarried(entry.Serial, frame.Position+frame.Slip+frame.Skew, log)
 		}
 	}
+	if len(units) > 0 {
+		w.add(frame, units)
+	}
+}
+
+func (w *Writer) add(frame *media.Frame, data [][]byte) {
+	if frame.Keep(); frame.Codec == media.AV1 {
+		frame.Payloads = w.AddToAV1(frame.Payloads, data)
+		return
+	}
 	at := 0
 	if frame.Preamble {
 		at = 1
 	}
-	frame.Payloads = slices.Insert(frame.Payloads, at, units...)
-	if len(units) > 0 {
-		frame.Keep()
+	for i, one := range data {
+		data[i] = unit(one)
 	}
+	frame.Payloads = slices.Insert(frame.Payloads, at, data...)
 }
 
 // lacking returns how many of the last messages some layer has not had in a picture before this one.

@@ -1,6 +1,7 @@
 package offer
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -91,6 +92,8 @@ func carried(s sdp.Section) []offered {
 		switch codec {
 		case media.H264:
 			format.h264, ok = parseH264(entry.parameters)
+		case media.AV1:
+			ok = cmp.Or(parameter(entry.parameters, "profile"), "0") == "0" // Main, which has 4:2:0
 		case media.Opus:
 			format.RTXPayloadType = 0
 		}
@@ -146,6 +149,8 @@ func codecOf(kind, encoding string) media.Codec {
 		return media.H264
 	case kind == video && strings.EqualFold(encoding, "VP8/90000"):
 		return media.VP8
+	case kind == video && strings.EqualFold(encoding, "AV1/90000"):
+		return media.AV1
 	case kind == audio && (strings.EqualFold(encoding, "opus/48000/2") || strings.EqualFold(encoding, "opus/48000")):
 		return media.Opus
 	}

@@ -83,7 +83,7 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 	result := slot{heading: s.heading, line: unused}
 	formats := slices.Clone(s.formats)
 	chosen, carried := preferred(formats)
-	other, hasOther := preferred(slices.DeleteFunc(formats, func(f offered) bool { return f.Codec == chosen.Codec }))
+	other, hasOther := preferred(slices.DeleteFunc(formats, func(f offered) bool { return f.Codec == chosen.Codec || f.Codec == media.AV1 }))
 	var transportCC uint8
 	if carried {
 		result.formats = []Format{chosen.Format}
@@ -95,7 +95,7 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 	if !s.open || !s.sends {
 		return result, nil
 	}
-	place, codecs := &sender.Video, "H264 or VP8"
+	place, codecs := &sender.Video, "H264, VP8 or AV1"
 	if s.kind == audio {
 		place, codecs = &sender.Audio, "Opus"
 	}
@@ -133,15 +133,18 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 	return result, err
 }
 
-// preferred returns the sender's first format. H.264 that cannot be fragmented,
-// or that few viewers decode, is taken only for want of anything else.
+// preferred returns the sender's first format. H.264 that cannot be fragmented, or that few
+// viewers decode, is taken only for want of anything else. So is AV1, which many viewers lack.
 func preferred(carried []offered) (offered, bool) {
 	if len(carried) == 0 {
 		return offered{}, false
 	}
 	usual := slices.IndexFunc(carried, func(c offered) bool {
-		return c.Codec != media.H264 || (c.h264.mode != singleUnits && c.h264.reach() > 0)
+		return c.Codec != media.AV1 && (c.Codec != media.H264 || c.h264.mode != singleUnits && c.h264.reach() > 0)
 	})
+	if usual < 0 {
+		usual = slices.IndexFunc(carried, func(c offered) bool { return c.Codec != media.AV1 })
+	}
 	return carried[max(usual, 0)], true
 }
 

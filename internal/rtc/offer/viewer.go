@@ -33,15 +33,35 @@ type Viewer struct {
 
 // Line is one m= line on which a viewer can receive.
 type Line struct {
-	Formats []Format // at most one per codec
+	Formats []Format // at most one per codec. Use All
 	// TransportCC and PlayoutDelay are header extension ids from 1 to 14, or zero for none.
 	TransportCC, PlayoutDelay uint8
+	// Newer has the formats of the codecs that came after release 0.7.1. An edge of that release would crash on them in a session that it backs up.
+	Newer []Format
+}
+
+func newLine(formats []Format) (l Line) {
+	for _, format := range formats {
+		if format.Codec > media.Opus {
+			l.Newer = append(l.Newer, format)
+		} else {
+			l.Formats = append(l.Formats, format)
+		}
+	}
+	return l
+}
+
+// All returns the line's formats in the codecs that this release knows. An edge of a later one may have read the offer.
+func (l Line) All() []Format {
+	return slices.DeleteFunc(slices.Concat(l.Formats, l.Newer), func(f Format) bool { return f.Codec >= media.CodecLimit })
 }
 
 // Format returns the line's format for a codec, if the viewer decodes it.
 func (l Line) Format(codec media.Codec) (Format, bool) {
-	if i := indexOf(l.Formats, codec); i >= 0 {
-		return l.Formats[i], true
+	for _, formats := range [][]Format{l.Formats, l.Newer} {
+		if i := indexOf(formats, codec); i >= 0 {
+			return formats[i], true
+		}
 	}
 	return Format{}, false
 }
@@ -70,7 +90,9 @@ func ParseViewer(text string) (*Viewer, error) {
 		formats := playable(s.formats)
 		noteSmooth(formats, d.session)
 		slots[i] = slot{heading: s.heading, formats: formats, line: unused}
-		line := Line{Formats: formats, TransportCC: settleTransportCC(d.extension(s, sdp.TransportCCURI, "sendonly"), formats)}
+		transportCC := settleTransportCC(d.extension(s, sdp.TransportCCURI, "sendonly"), formats)
+		line := newLine(formats)
+		line.TransportCC = transportCC
 		switch {
 		case !s.receives || len(formats) == 0:
 		case s.kind == video:
@@ -97,7 +119,7 @@ func (v *Viewer) check(d *description) error {
 	}
 	switch {
 	case len(v.Video) == 0 && wants(video):
-		return signal.Refuse(signal.UnsupportedCodec, "the offer has neither VP8 nor H264 with packetization-mode=1")
+		return signal.Refuse(signal.UnsupportedCodec, "the offer has neither VP8 nor H264 with packetization-mode=1, nor AV1")
 	case len(v.Video)+len(v.Audio) > 0:
 		return nil
 	case wants(audio):

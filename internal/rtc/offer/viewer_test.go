@@ -55,7 +55,7 @@ func TestViewerLines(t *testing.T) {
 func TestViewerAnswer(t *testing.T) {
 	answer := parseViewer(t, "chromium-viewer-4video", `mode=1;`, "${0}sps-pps-idr-in-keyframe=1;").Answer(local, videos, audios)
 	wantLines(t, answer,
-		"a=ice-lite\r\na=group:BUNDLE 0 1 2 3 4\r\n", "m=video 9 UDP/TLS/RTP/SAVPF 96 97 116 117\r\n", "a=setup:passive",
+		"a=ice-lite\r\na=group:BUNDLE 0 1 2 3 4\r\n", "m=video 9 UDP/TLS/RTP/SAVPF 96 97 116 117 45 46\r\n", "a=setup:passive",
 		"a=candidate:2 1 udp 2129657599 192.0.2.7 8400 typ host\r\n"+
 			"a=candidate:3 1 udp 2129657343 2001:db8::7 8400 typ host\r\n"+
 			"a=candidate:1 1 tcp 1520435199 192.0.2.7 8400 typ host tcptype passive\r\n",
@@ -95,5 +95,14 @@ func BenchmarkChromiumViewer(b *testing.B) {
 		if _, _, err := answerTo("viewer", text); err != nil {
 			b.Fatal(err)
 		}
+	}
+}
+
+// A session's lines go to its backups, and an edge of release 0.7.1 indexes an array of four with the codecs in Formats.
+func TestNewerCodecsAreKeptApartInALine(t *testing.T) {
+	line := parseViewer(t, "chromium-viewer-1video").Video[0]
+	av1, _ := line.Format(media.AV1)
+	if av1.PayloadType != 45 || len(line.Formats) != 2 || len(line.Newer) != 1 || len(line.All()) != 3 {
+		t.Errorf("the line is %+v", line)
 	}
 }

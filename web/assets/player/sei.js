@@ -1,4 +1,4 @@
-// The worker is made from the source of the first two functions, since a page cannot load one from another origin. So they use nothing else.
+// The worker is made from the source of the first three functions, since a page cannot load one from another origin. So they use nothing else.
 
 /** @typedef {{type: number, payload: Uint8Array}} SEI */
 /** One frame's messages, with its RTP timestamp, and whether it was its receiver's first. @typedef {{timestamp: number, messages: SEI[], first: boolean}} FrameSEI */
@@ -31,14 +31,37 @@ export function readSEI(frame) {
 }
 
 /**
- * Runs in the worker: passes each receiver's frames on unchanged, and reports their SEI.
- * @param {typeof readSEI} read
+ * Returns the user data of an AV1 temporal unit, with the types that SEI has for it.
+ * @param {Uint8Array} frame
+ * @returns {SEI[]}
  */
-function work(read) {
+export function readMetadata(frame) {
+  const METADATA = 5;
+  const SEI_TYPES = new Map([[4, 4], [31, 5]]);
+  const messages = [];
+  for (let at = 0; at < frame.length;) {
+    const header = frame[at];
+    at += header & 4 ? 2 : 1;
+    let size = header & 2 ? 0 : frame.length - at;
+    for (let weight = 1, more = header & 2; more && at < frame.length; weight *= 128) [size, more] = [size + (frame[at] % 128) * weight, frame[at++] & 128];
+    const body = frame.subarray(at, (at += size));
+    const type = header >> 3 === METADATA && SEI_TYPES.get(body[0]);
+    if (type && at <= frame.length) messages.push({ type, payload: body.slice(1, body.lastIndexOf(128)) });
+  }
+  return messages;
+}
+
+/**
+ * Runs in the worker: passes each receiver's frames on unchanged, and reports their SEI.
+ * @param {typeof readSEI} readH264
+ * @param {typeof readMetadata} readAV1
+ */
+function work(readH264, readAV1) {
   addEventListener('rtctransform', (/** @type {any} */ { transformer: { readable, writable, options } }) => {
     let first = true;
     readable.pipeThrough(new TransformStream({
       transform(frame, output) {
+        const read = frame.getMetadata().mimeType === 'video/AV1' ? readAV1 : readH264;
         const messages = read(new Uint8Array(frame.data));
         if (messages.length > 0) options.port.postMessage({ timestamp: frame.getMetadata().rtpTimestamp ?? frame.timestamp, messages, first });
         first = false;
@@ -61,7 +84,7 @@ let starting;
 export function prepareSEI() {
   starting ??= new Promise((resolve) => {
     setTimeout(resolve, START_MS);
-    const started = new Worker(URL.createObjectURL(new Blob([`(${work})(${readSEI})`], { type: 'text/javascript' })));
+    const started = new Worker(URL.createObjectURL(new Blob([`(${work})(${readSEI}, ${readMetadata})`], { type: 'text/javascript' })));
     started.onerror = () => resolve(undefined);
     started.onmessage = () => resolve(void (worker = started));
   }).catch(() => {});

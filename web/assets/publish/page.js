@@ -13,7 +13,7 @@ import { describe, describePriority } from './words.js';
 
 const REFRESH_MS = 500;
 const LEVEL_MS = 100;
-const CODECS = { H264: 'H.264', VP8: 'VP8' };
+const CODECS = { H264: 'H.264', VP8: 'VP8', AV1: 'AV1' };
 const SOUND_ENDED = 'No sound is being sent: its source has gone. Plug it in, stop, and go live again.';
 const HEADINGS = ['Layer', 'Picture', 'fps', 'Rate', 'Keyframe requests', 'Limited by'];
 

@@ -34,7 +34,7 @@ const DISMISSALS = ['replaced', 'revoked'];
  * @property {string} [origin] a first choice
  * @property {boolean} [apart] whether to wait for an origin that has no other sender of the stream
  * @property {MediaStream} media at most one video track and one audio track
- * @property {string} codec "H264" or "VP8"
+ * @property {string} codec "H264", "VP8" or "AV1"
  * @property {boolean} simulcast
  */
 

@@ -1,0 +1,231 @@
+package av1
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/bits"
+
+	"spillway.example/spillway/internal/media/codec/levels"
+)
+
+// The names here are those of AV1's sections 5.5 and 5.9. A header is read only as far as it is needed.
+
+const (
+	keyFrame, interFrame, intraOnlyFrame, switchFrame = 0, 1, 2, 3
+	// perFrame says that each frame makes a choice itself.
+	perFrame                = 2
+	buffers, references     = 8, 7
+	allBuffers              = levels.Buffers(1<<buffers - 1)
+	highestLevelWithoutTier = 7
+)
+
+var errHeader = errors.New("av1: a header is cut short")
+
+// reader gives zeros once it has failed.
+type reader struct {
+	data   []byte
+	at     int
+	failed bool
+}
+
+func (r *reader) bits(n int) int {
+	if n == 0 {
+		return 0
+	}
+	value, err := bits.ReadBits(r.data, &r.at, n)
+	r.failed = r.failed || err != nil
+	return int(value)
+}
+
+func (r *reader) flag() bool { return r.bits(1) == 1 }
+
+func (r *reader) err() error {
+	if r.failed {
+		return errHeader
+	}
+	return nil
+}
+
+// sequence is a sequence header.
+type sequence struct {
+	profile                        int
+	still                          bool // reduced_still_picture_header
+	presentationBits               int  // of a shown frame's time; zero if it has none
+	decoderModel                   bool
+	removalBits                    int
+	modelledPoints                 []int // operating_point_idc of each that has a decoder model
+	widthBits, heightBits          int
+	width, height                  int // the largest
+	idBits                         int // zero if frames have no ids
+	deltaIDBits, orderHintBits     int
+	screenContentTools, integerMVs int
+}
+
+func readSequence(body []byte) (s sequence, _ error) {
+	r := &reader{data: body}
+	s.profile = r.bits(3)
+	if s.still = r.bits(2)&1 == 1; s.still {
+		r.bits(5)
+	} else {
+		s.readOperatingPoints(r, s.readTiming(r))
+	}
+	s.widthBits, s.heightBits = r.bits(4)+1, r.bits(4)+1
+	s.width, s.height = r.bits(s.widthBits)+1, r.bits(s.heightBits)+1
+	if s.screenContentTools, s.integerMVs = perFrame, perFrame; s.still {
+		return s, r.err()
+	}
+	if r.flag() {
+		s.deltaIDBits = r.bits(4) + 2
+		s.idBits = s.deltaIDBits + r.bits(3) + 1
+	}
+	r.bits(7) // coding tools
+	orderHints := r.flag()
+	if orderHints {
+		r.bits(2)
+	}
+	if !r.flag() {
+		s.screenContentTools = r.bits(1)
+	}
+	if s.screenContentTools > 0 && !r.flag() {
+		s.integerMVs = r.bits(1)
+	}
+	if orderHints {
+		s.orderHintBits = r.bits(3) + 1
+	}
+	return s, r.err()
+}
+
+// readTiming returns the bits of a buffer's delay.
+func (s *sequence) readTiming(r *reader) (delayBits int) {
+	if !r.flag() {
+		return 0
+	}
+	r.bits(32)
+	r.bits(32)
+	steady := r.flag()
+	if steady {
+		zeros := 0
+		for ; !r.flag() && !r.failed; zeros++ {
+		}
+		if zeros < 32 {
+			r.bits(zeros)
+		}
+	}
+	if s.decoderModel = r.flag(); !s.decoderModel {
+		return 0
+	}
+	delayBits = r.bits(5) + 1
+	r.bits(32)
+	if s.removalBits, s.presentationBits = r.bits(5)+1, r.bits(5)+1; steady {
+		s.presentationBits = 0
+	}
+	return delayBits
+}
+
+func (s *sequence) readOperatingPoints(r *reader, delayBits int) {
+	displayDelays := r.flag()
+	for range r.bits(5) + 1 {
+		layers := r.bits(12)
+		if r.bits(5) > highestLevelWithoutTier {
+			r.bits(1)
+		}
+		if s.decoderModel && r.flag() {
+			s.modelledPoints = append(s.modelledPoints, layers)
+			r.bits(delayBits)
+			r.bits(delayBits + 1)
+		}
+		if displayDelays && r.flag() {
+			r.bits(4)
+		}
+	}
+}
+
+// picture is a frame header.
+type picture struct {
+	shown, key    bool
+	existing      bool // it only shows an earlier one
+	reads, writes levels.Buffers
+	width, height int // of a keyframe
+}
+
+func (s *sequence) readPicture(o obu) (p picture, _ error) {
+	r := &reader{data: o.body}
+	if s.still {
+		return picture{shown: true, key: true, writes: allBuffers, width: s.width, height: s.height}, nil
+	}
+	if p.existing = r.flag(); p.existing {
+		p.shown, p.reads = true, 1<<r.bits(3)
+		return p, r.err()
+	}
+	kind := r.bits(2)
+	if p.shown = r.flag(); p.shown {
+		r.bits(s.presentationBits)
+	} else {
+		r.bits(1)
+	}
+	p.key = kind == keyFrame && p.shown
+	afresh, intra := p.key || kind == switchFrame, kind == keyFrame || kind == intraOnlyFrame
+	resilient := afresh || r.flag()
+	r.bits(1) // disable_cdf_update
+	if (s.screenContentTools == 1 || s.screenContentTools == perFrame && r.flag()) && s.integerMVs == perFrame {
+		r.bits(1)
+	}
+	r.bits(s.idBits)
+	ownSize := kind == switchFrame || r.flag()
+	if r.bits(s.orderHintBits); !intra && !resilient {
+		r.bits(3) // primary_ref_frame, which is one of the references
+	}
+	s.skipRemovalTimes(r, o)
+	if p.writes = allBuffers; !afresh {
+		p.writes = levels.Buffers(r.bits(buffers))
+	}
+	if resilient && (!intra || p.writes != allBuffers) {
+		r.bits(buffers * s.orderHintBits)
+	}
+	if p.width, p.height = s.width, s.height; p.key && ownSize {
+		p.width, p.height = r.bits(s.widthBits)+1, r.bits(s.heightBits)+1
+	}
+	if !intra {
+		p.reads = s.readReferences(r)
+	}
+	return p, r.err()
+}
+
+func (s *sequence) skipRemovalTimes(r *reader, o obu) {
+	if !s.decoderModel || !r.flag() {
+		return
+	}
+	temporal, spatial := o.layers()
+	for _, layers := range s.modelledPoints {
+		if layers == 0 || layers>>temporal&1 == 1 && layers>>(8+spatial)&1 == 1 {
+			r.bits(s.removalBits)
+		}
+	}
+}
+
+// readReferences returns every buffer that the header names, whether or not a block uses it.
+func (s *sequence) readReferences(r *reader) (reads levels.Buffers) {
+	if s.orderHintBits > 0 && r.flag() { // the decoder then works them out from all the buffers
+		return allBuffers
+	}
+	for range references {
+		reads |= 1 << r.bits(3)
+		r.bits(s.deltaIDBits)
+	}
+	return reads
+}
+
+func hasFrameHeader(o obu) bool { return o.kind() == typeFrame || o.kind() == typeFrameHeader }
+
+// isKey reports whether a temporal unit has a sequence header, and then a keyframe that is shown.
+func isKey(obus []obu) bool {
+	first := slices.IndexFunc(obus, hasFrameHeader)
+	header := slices.IndexFunc(obus[:max(first, 0)], func(o obu) bool { return o.kind() == typeSequenceHeader })
+	if header < 0 {
+		return false
+	}
+	s, err := readSequence(obus[header].body)
+	p, pictureErr := s.readPicture(obus[first])
+	return err == nil && pictureErr == nil && p.key
+}
