@@ -106,7 +106,8 @@ func (s *sequence) readTiming(r *reader) (delayBits int) {
 	steady := r.flag()
 	if steady {
 		zeros := 0
-		for ; !r.flag() && !r.failed; zeros++ {
+		for !r.flag() && !r.failed {
+			zeros++
 		}
 		if zeros < 32 {
 			r.bits(zeros)
