@@ -35,7 +35,7 @@ test(`browsers keep the promises through ${FAULTS} random faults of seed ${SEED}
   const cluster = await Cluster.start(t, { edges: 4, seats: 300 });
   await cluster.send([{ stream: 'game', audio: '32kbit', frame_rate: FRAME_RATE }]);
   const sender = await openSite(t, 'chromium', cluster.door);
-  await sender('publishVP8', 'cam1', cluster.publishToken);
+  await sender('publishNumbers', 'cam1', cluster.publishToken);
   await cluster.live('cam1');
   cluster.lab(['audience', `${ROOT}/e2e/browser/crowd.yaml`, `--viewers=${CROWD}`, `--door=${cluster.door}`,
     '--broadcast=cup', `--record=${scratch()}/audience.json.gz`]);
