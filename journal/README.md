@@ -17,6 +17,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Filling a stated link](filling-a-stated-link.md)
 - [One order for every shortage](meeting-a-shortage.md)
 - [Several codecs in one stream](several-codecs.md)
+- [AV1](av1.md)
 - [The last flight of an encoder's handshake](last-flight.md)
 - [When a publisher gives its origin up](publishing-again.md)
 - [What is taken from an offer](offers.md)
