@@ -37,5 +37,9 @@ In the simulation, with 50 to 70 viewers on a link of about 50 Mbit/s, two seeds
 
 So 18% more traffic costs about 23 ms of delay.
 
-**A wrong guess.** The marks for raising and keeping a layer are only 2.5% apart now. The measured overhead swung by more than that with each keyframe, so two viewers of 79 changed layers for ever in the controller's model.
+**A wrong guess.** The marks for raising and keeping a layer are only 2% apart now. The measured overhead swung by more than that with each keyframe, so two viewers of 79 changed layers for ever in the controller's model.
 It is now averaged over exactly one group first.
+
+**Another.** Two seeds of twelve had a p99 of 174 and 182 ms, at 95% in use. We blamed the mark for keeping a layer, but lowering that left 3 of 24.
+In each of those, one viewer had just been lowered, and had asked the sender for a keyframe, which everybody then got on top of the periodic one. A fall now waits for the next keyframe while what is sent still fits.
+All of 24 seeds then pass, with 91.3 to 95.1% in use and a p99 of 111 to 136 ms.

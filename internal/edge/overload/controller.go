@@ -80,6 +80,8 @@ type Decision struct {
 
 	// PathRecovering says the same of the path.
 	PathRecovering bool
+	// Unhurried says that the layers being sent fit, so any that are lowered can wait for their next keyframe. One that was asked for would delay all viewers.
+	Unhurried bool
 	// Bursting says that not even the lowest layers fit, but only because a sender's bitrate has just risen. All viewers share that delay too.
 	Bursting bool
 
@@ -215,6 +217,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	d.Spare = c.spare(s, extra)
 	d.Lowered = countLowered(s.Viewers)
 	d.Recovering = c.costs.recovers(sending[processor], lowest[processor]) && t.mayShareDelay(viewers)
+	d.Unhurried = p.fill > 0 && t.recent == 0 && load{}.fits(sending, p.shed().plus(-1, load{processor: priceError})) && t.rise == load{}
 	d.PathRecovering = t.pathRecovers(lowest, overhead) && t.mayShareDelay(viewers)
 	p.markSurplus(s.Viewers, c.surplusMark(&d, p.shed()).plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))

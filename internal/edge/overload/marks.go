@@ -13,7 +13,7 @@ var (
 type marks struct{ fill float64 }
 
 // fillStep lies between the marks of a stated bitrate. It is more than a stream's rate swings from one group to the next.
-const fillStep = 0.025
+const fillStep = 0.02
 
 func (c *Controller) statedMarks() marks {
 	if c.Bitrate == 0 {

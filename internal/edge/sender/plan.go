@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/bwe"
 	"spillway.example/spillway/internal/edge/cache"
@@ -115,7 +116,9 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 		if len(m.demands[i].Rates) > 0 {
 			s.frames.Aim(m.layers[i][m.chosen[i]])
 			s.frames.Cap(lowered > 0 && tx.shared.Stated.Trusted()) // the ledger has booked no more
-			tx.shared.Source.RequestKeyframe(s.id, s.frames.KeyframeRequest(now))
+			if onlyLowered := !limits.Lowest && lowered > 0 && m.chosen[i] == len(m.demands[i].Rates)-1; !onlyLowered || !tx.fallCanWait(now, s) {
+				tx.shared.Source.RequestKeyframe(s.id, s.frames.KeyframeRequest(now))
+			}
 			rank = s.frames.Rank()
 		}
 		if rank >= 0 && rank < s.rank {
@@ -129,6 +132,12 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	}
 	planned.First, tx.progress.planned = tx.progress.planned == 0, now
 	return planned
+}
+
+// fallCanWait reports whether a stream that the edge has lowered may stay on its layer until the next keyframe that comes unasked.
+func (tx *Sender) fallCanWait(now mono.Time, s *stream) bool {
+	layer := s.frames.Layer()
+	return tx.shared.Decided().Unhurried && layer != nil && layer.Running(now) && s.frames.Target().Rate() < layer.Rate() && s.frames.Waited(now) < pressure.OverdueLag
 }
 
 // padding returns how much the viewer's packets may be padded to save sends.
