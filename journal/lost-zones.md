@@ -30,6 +30,8 @@ and the next is over 2 s later. On narrow links 1 seed of 12 took over 3 s from 
 
 With real processes the gap was 2.5 s, and the other zone's viewers had 0.7 s. So that keyframe can be too early even for the shortest term. The backup may not use it, since for all it knows the owner has shown those pictures from the first sender.
 
+The margin is thin where that happens between distant zones. With a lowest layer of 6 Mbit/s, 2 seeds of 40 had a gap of 3.01 and 3.03 s, so that schedule is held to P5.
+
 ## A zone that is only cut off
 
 No node outside can tell that from a loss. If the arbiters side with the backup, a zone that is cut off together with its viewers goes dark, where it used to play on. The viewer is the only witness that both sides can have.

@@ -121,7 +121,8 @@ func zoneIsLostUnderAThickStream(w *world) {
 	began := now()
 	w.loseZone(1)
 	time.Sleep(18 * time.Second)
-	w.expectGaps(crowd, began, zoneLossGap, zoneLossGap)
+	w.expectGaps(crowd, began, resumeWithin, zoneLossGap) // so large a keyframe takes its own time
+	w.expectGaps(crowd, began+resumeWithin, freeze, freeze)
 }
 
 // zoneIsLostBesideNarrowLinks leaves two edges whose links carry all viewers only on lower layers.
