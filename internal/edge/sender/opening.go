@@ -79,7 +79,7 @@ func (tx *Sender) pictureLost(now mono.Time, s *stream) {
 
 func (tx *Sender) resendStart(s *stream) {
 	o, first, lost := &s.opening, s.video.Opened(), 0
-	for first != 0 && lost < mostResent && tx.link.Missing(first+repair.Seq(lost)) {
+	for first != 0 && lost < mostResent && (tx.link.Missing(first+repair.Seq(lost)) || tx.asksInVain && tx.link.Unknown(first+repair.Seq(lost))) {
 		lost++
 	}
 	o.span = max(o.span, lost, leastResent)
@@ -119,8 +119,7 @@ func (tx *Sender) reviewStart(s *stream) {
 	if s.opening.arrived {
 		return
 	}
-	// Pion asks for no keyframe by itself. Once it has asked for repairs, its program is reading, so its reports are true.
-	if doubted := s.opening.doubtTill != 0 || tx.asksInVain && tx.repairs.namedSince != 0; doubted && tx.lacksStart(s) {
+	if s.opening.doubtTill != 0 && tx.lacksStart(s) {
 		tx.resendStart(s)
 	}
 	first := s.video.Opened()
@@ -136,6 +135,7 @@ func (tx *Sender) openStream(now mono.Time, s *stream, limit int) {
 	if o.began == 0 && (s.served != 0 || !s.video.Idle()) {
 		o.began = now
 	}
+	tx.mendStart(s, limit)
 	if o.left > 0 {
 		o.resentBy = now.Add(tx.link.UnderWay())
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media/repair"
 )
 
 // Pion's NACK generator never sees repairs that come by RTX. So it asks for each lost packet ten times a second, long after that has arrived.
@@ -42,4 +43,25 @@ func (tx *Sender) needless(now mono.Time, s *stream, seq uint16) bool {
 // That is for a link that has the room, and loses packets all the same.
 func (tx *Sender) doublesRepairs(now mono.Time) bool {
 	return tx.asksInVain && tx.link.Loss(now) > doubleFrom && tx.canSpare(doubleReserve) && !tx.shared.behind() && tx.repairGrace() == ampleGrace
+}
+
+// mendStart sees a stream's start through to such a viewer, which asks neither for a keyframe nor for packets before the first that it saw.
+// It waits until the viewer has asked for some repair: its program is then reading, so that its reports are true.
+func (tx *Sender) mendStart(s *stream, limit int) {
+	o, first := &s.opening, s.video.OpeningPacket()
+	if !tx.asksInVain || tx.repairs.namedSince == 0 || o.arrived || o.left > 0 || s.video.FrameOf(first) == nil {
+		return
+	}
+	lost := func(number repair.Seq) bool { return tx.link.Missing(number) || tx.link.Unknown(number) }
+	if number := s.video.Opened(); number != 0 {
+		if lost(number) && o.resends < maxResends {
+			tx.resendStart(s)
+		}
+		return
+	}
+	for seq := first; seq != first+uint16(o.span) && tx.shard.batch.Bytes() < limit; seq++ {
+		if tries, number := s.video.Repaired(seq); tries > 0 && tries < maxResends && lost(number) && tx.shard.batch.Repair(&s.video, seq) {
+			tx.shard.repairs.Add(1)
+		}
+	}
 }
