@@ -26,4 +26,7 @@ A request for a keyframe of a slot above 2 has its own tag, which an old relay s
 The writer makes the ladder for each of the 64 sets of layers at every keyframe, so a viewer holds no list. A stream with one codec has none of that.
 Our player states the sizes that it decodes smoothly in its offer, and does not leave the codec out. A stream that has only that codec still plays.
 
+In Chromium and Firefox, changes between AV1 and H.264 or VP8 left no gap over 96 ms, at 15 frames a second. With real processes of 1483a7da as the relays and then as the edges, Chromium played on with gaps under 300 ms, and the old edge counted no malformed message.
+Chromium 156 could not send several codecs itself: its page stopped answering once the field trial for that was on.
+
 A draining edge stops at the first keyframe of any layer that its viewer decodes. If it went by the viewer's ladder, and the next edge chose another, pictures could come twice.

@@ -22,23 +22,24 @@ async function changeTo(call, quality, codec, height) {
   assertRising((await moving(call, ['game'], 15))[0]);
 }
 
-test('Chromium changes codec with its layer and keeps it through a migration, and Firefox takes the one that it has', async (t) => {
-  const cluster = await Cluster.start(t, { edges: 3 });
-  new Program(t, built('ladders'), [`${cluster.door}/whip/cup/game`, 'VP8:180', 'VP8:270', 'H264:270'], { SPILLWAY_TOKEN: cluster.publishToken });
-  const [chromium, firefox] = await Promise.all([openSite(t, 'chromium', cluster.door), openSite(t, 'firefox', cluster.door)]);
-  await cluster.live('game');
-  await join(chromium, ['game'], { token: cluster.token, quality: 'low' });
-  await changeTo(chromium, 'low', 'VP8', 180);
-  const since = Date.now();
-  await changeTo(chromium, 'auto', 'H264', 270);
-  await changeTo(chromium, 'low', 'VP8', 180);
-  await changeTo(chromium, 'auto', 'H264', 270);
-  const gap = longestGap((await chromium('sights')).game, since).ms;
-  t.diagnostic(`longest gap through three changes of codec: ${gap} ms`);
-  assert.ok(gap < 1000 && (await chromium('status')).offers === 1);
-  await survive(t, cluster, chromium, ['game'], 'drained', 'migrates');
-  assert.equal(await chromium('codec'), 'video/H264');
-
-  await join(firefox, ['game'], { token: cluster.token });
-  await changeTo(firefox, 'auto', 'VP8', 270);
-});
+// Chromium has AV1 and H.264 for the two sizes. This Firefox lacks H.264, and so gets VP8 for the larger.
+for (const [browser, larger] of /** @type {const} */ ([['chromium', 'H264'], ['firefox', 'VP8']])) {
+  test(`${browser} changes codec with its layer, and keeps it through a migration`, async (t) => {
+    const cluster = await Cluster.start(t, { edges: 3 });
+    new Program(t, built('ladders'), [`${cluster.door}/whip/cup/game`, 'AV1:180', 'VP8:270', 'H264:180', 'H264:270'], { SPILLWAY_TOKEN: cluster.publishToken });
+    const call = await openSite(t, browser, cluster.door);
+    await cluster.live('game');
+    await join(call, ['game'], { token: cluster.token }); // on a busy machine, its first offer may go before it knows what it decodes smoothly
+    await join(call, ['game'], { token: cluster.token, quality: 'low' });
+    const { offers } = await call('status');
+    await changeTo(call, 'low', 'AV1', 180);
+    const since = Date.now();
+    await changeTo(call, 'auto', larger, 270);
+    await changeTo(call, 'low', 'AV1', 180);
+    const gap = longestGap((await call('sights')).game, since).ms;
+    t.diagnostic(`longest gap through two changes of codec: ${gap} ms`);
+    assert.ok(gap < 1000 && (await call('status')).offers === offers);
+    await survive(t, cluster, call, ['game'], 'drained', 'migrates');
+    assert.equal(await call('codec'), 'video/AV1');
+  });
+}

@@ -16,6 +16,9 @@ A client that has asked in vain, or has Pion's ICE credentials, also waits for t
 | Ignoring what is acknowledged | 5.0% | 1.2 s |
 | And sending each repair twice from 5% loss, while the budget and the link have room | 1.6% | 0.8 s |
 
-Pion also asks for no keyframe, so one that lost its first packet waited for the next. It is now sent the start again once its reports show that, and it has asked for any repair.
+Pion also asks for no keyframe, so one that lost its first packet waited for the next. It is now sent the start again until its reports show every packet of that, once it has asked for any repair.
+
+**What remains is Pion's own.** At that loss, 12 of 40 and 15 of 39 newcomers had no picture within 3 s. In a traced run each of 22 had its picture within 0.1 s of its handshake.
+Pion repeats a DTLS flight after 1 s and then after 2 s more, and TCP does much the same for the offer.
 
 **Test.** `TestAViewerThatAsksForWhatItHasKeepsItsRepairs`.

@@ -21,9 +21,13 @@ import (
 	"spillway.example/spillway/lab/synth"
 )
 
-const frameRate, groupFrames, seconds = 15, 15, 90
+const frameRate, groupFrames, seconds = 15, 15, 60
 
-var encoders = map[string]string{"VP8": "libvpx -deadline realtime -cpu-used 16"}
+// encoders keep to a fine quantiser and, for AV1, a slower preset, so that every picture's number can be read. More threads would only wait for each other on a busy machine.
+var encoders = map[string]string{
+	"VP8": "libvpx -threads 1 -deadline realtime -cpu-used 16 -b:v 500k -qmax 20",
+	"AV1": "libsvtav1 -preset 8 -crf 15 -svtav1-params pred-struct=1:lp=1",
+}
 
 func main() {
 	options := client.PublishOptions{Token: os.Getenv("SPILLWAY_TOKEN"), Trail: new(time.Duration), Wait: true}
@@ -65,7 +69,7 @@ func film(height int) (frames [][]byte) {
 
 func convert(frames [][]byte, encoder string) (converted [][]byte) {
 	group := strconv.Itoa(groupFrames)
-	ffmpeg := exec.Command("ffmpeg", strings.Fields("-v error -r "+strconv.Itoa(frameRate)+" -f h264 -i - -c:v "+encoder+" -b:v 150k -g "+group+" -keyint_min "+group+" -f ivf -")...)
+	ffmpeg := exec.Command("ffmpeg", strings.Fields("-v error -threads 1 -r "+strconv.Itoa(frameRate)+" -f h264 -i - -c:v "+encoder+" -g "+group+" -keyint_min "+group+" -f ivf -")...)
 	ffmpeg.Stdin, ffmpeg.Stderr = bytes.NewReader(bytes.Join(frames, nil)), os.Stderr
 	reader, _, err := ivfreader.NewWith(bytes.NewReader(testkit.Must(ffmpeg.Output())))
 	for err == nil {

@@ -52,3 +52,19 @@ func TestAViewerThatAsksForWhatItHasKeepsItsRepairs(t *testing.T) {
 		}
 	}
 }
+
+func TestALostStartIsSeenThroughToAViewerThatCannotAskForIt(t *testing.T) {
+	t.Parallel()
+	s := sitting{cameras: []camera{{fps: 30, rates: []int{2e6}, groups: []int{20}, deaf: true}}, link: link.Settings{Delay: 20 * ms, Loss: 0.13}, reportEvery: 100 * ms, silent: true}
+	mended := 0
+	for seed := range uint64(60) {
+		r := s.play(seed, func(r *theatre) { r.v.asksInVain = true })
+		if start := r.screens[0].openedAt.Sub(r.joinedAt); start < 0 || start > 1500*ms {
+			t.Errorf("seed %d: its first picture came after %v", seed, start)
+		}
+		mended += min(r.v.streams[0].opening.resends, 1)
+	}
+	if mended == 0 {
+		t.Error("no start was lost")
+	}
+}

@@ -76,6 +76,7 @@ type sitting struct {
 	busy        busyEdge      // zero if the edge's ticks are on time
 	shared      time.Duration // for so long after the join, an old session fills the link too
 	skimming    bool          // most reports go unread while the link is roomy
+	silent      bool          // it never asks for a keyframe
 	browser     bool          // it offers the playout delay
 }
 
@@ -100,21 +101,21 @@ func (s *seen) add(o seen) {
 // theatre plays a sitting in virtual time: senders, an edge's viewer, a link, and a receiver that behaves as browsers do.
 type theatre struct {
 	seen
-	now, began      mono.Time
-	delay           time.Duration
-	random          *rand.Rand
-	edge            *testEdge
-	v               *Sender
-	screens         []*screen
-	down, up        lane
-	recorder        *twcc.Recorder
-	tick            time.Duration
-	joinedAt        mono.Time
-	sends           int
-	skimming        bool
-	reports, unread int
-	skipUntil       mono.Time
-	coded           []byte // scratch
+	now, began       mono.Time
+	delay            time.Duration
+	random           *rand.Rand
+	edge             *testEdge
+	v                *Sender
+	screens          []*screen
+	down, up         lane
+	recorder         *twcc.Recorder
+	tick             time.Duration
+	joinedAt         mono.Time
+	sends            int
+	skimming, silent bool
+	reports, unread  int
+	skipUntil        mono.Time
+	coded            []byte // scratch
 
 	heardAt, answeredAt mono.Time // the latest packets that reached the viewer, and the edge
 }
@@ -153,7 +154,7 @@ func (s sitting) run(seed uint64) seen { return s.play(seed, nil).seen }
 
 func (s sitting) play(seed uint64, watch func(*theatre)) *theatre {
 	r := &theatre{
-		tick: cmp.Or(s.tick, 25*ms), skimming: s.skimming,
+		tick: cmp.Or(s.tick, 25*ms), skimming: s.skimming, silent: s.silent,
 		now: mono.Start.Add(-s.earlier), began: mono.Start.Add(-s.earlier), delay: s.link.Delay, random: rand.New(rand.NewPCG(seed, 0)), recorder: twcc.NewRecorder(1),
 		down: lane{model: link.NewModel(s.link, link.Down, seed)}, up: lane{model: link.NewModel(s.link, link.Up, seed)},
 	}
@@ -391,7 +392,7 @@ func (r *theatre) ask() {
 		if missing, _ := s.assembler.Poll(r.now, nil); len(missing) > 0 {
 			r.say(&rtcp.TransportLayerNack{MediaSSRC: ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(missing)})
 		}
-		if s.assembler.NeedsKey() && r.now.Sub(s.askedAt) >= 200*ms {
+		if s.assembler.NeedsKey() && !r.silent && r.now.Sub(s.askedAt) >= 200*ms {
 			s.askedAt = r.now
 			r.say(&rtcp.PictureLossIndication{MediaSSRC: ssrc})
 		}
