@@ -8,11 +8,11 @@ godebug x509negativeserial=1
 require (
 	github.com/MicahParks/jwkset v0.11.4
 	github.com/MicahParks/keyfunc/v3 v3.9.2
-	github.com/abema/go-mp4 v1.7.1
+	github.com/abema/go-mp4 v1.8.0
 	github.com/alecthomas/kong v1.17.0
 	github.com/asticode/go-astits v1.17.0
 	github.com/bluenviron/gortmplib v1.0.1
-	github.com/bluenviron/mediacommon/v2 v2.9.3
+	github.com/bluenviron/mediacommon/v2 v2.11.0
 	github.com/datarhei/gosrt v0.17.0
 	github.com/evanw/esbuild v0.28.2
 	github.com/golang-jwt/jwt/v5 v5.3.1

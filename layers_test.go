@@ -54,7 +54,7 @@ var layers = []struct {
 		internal/ingest/clock internal/ingest/picture internal/ingest/rtmp internal/ingest/srt internal/ingest`},
 	{judge, `lab/synth lab/record lab/check`},
 	{lab, `scenarios lab/internal/oneline lab/link lab/handshake lab/senders lab/audience lab/scenario lab/report lab/meeting lab/bench/card lab/shaper lab/run lab/bench/floor lab/bench`},
-	{program, `internal/base/testkit internal/packager/hlstest internal/sim/simnet internal/sim/virtual internal/sim cmd/spillway cmd/spillway-lab e2e/browser/ladders`},
+	{program, `internal/base/testkit internal/media/codec/codectest internal/packager/hlstest internal/sim/simnet internal/sim/virtual internal/sim cmd/spillway cmd/spillway-lab e2e/browser/ladders`},
 }
 
 func TestDependenciesRunOneWay(t *testing.T) {

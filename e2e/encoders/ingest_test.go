@@ -186,9 +186,14 @@ func wantHeights(t *testing.T, heights ...int) {
 
 func listen(t *testing.T, url, token string) *client.Viewer {
 	t.Helper()
+	return watchWith(t, url, client.WatchOptions{Token: token, Wait: true})
+}
+
+func watchWith(t *testing.T, url string, options client.WatchOptions) *client.Viewer {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
-	viewer, err := client.Watch(ctx, url, client.WatchOptions{Token: token, Wait: true})
+	viewer, err := client.Watch(ctx, url, options)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -287,6 +292,7 @@ func TestIngestTellsAnEncoderWhatToChange(t *testing.T) {
 		{g, target(t), plainH264 + "-pix_fmt yuv422p", "8-bit 4:2:0"},
 		{g, target(t), plainH264 + "-flags +ildct", "progressive"},
 		{g, target(t), "-c:v libx265 -tune zerolatency", "the video is HEVC, which WebRTC viewers cannot play: set the encoder to H.264"},
+		{g, target(t), "-c:v libaom-av1 -usage realtime -cpu-used 8 -pix_fmt yuv444p", "set the encoder to 4:2:0"},
 		{g, target(t), plainH264 + "-map 0 -map 0 -map 0 -map 0", "at most 3 layers"},
 		{bare, target(t), plainH264, "ffmpeg is not installed"},
 	} {

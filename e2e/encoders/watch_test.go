@@ -115,10 +115,13 @@ func hashPictures(t *testing.T, stdin []byte, input ...string) (hashes []string)
 	return hashes
 }
 
-// container returns H.264 as it is, and VP8 in an IVF file.
+// container returns VP8 in an IVF file, and other codecs as they are.
 func container(pictures []client.Frame) (format string, file []byte) {
 	format, order := "h264", binary.LittleEndian
-	if pictures[0].Codec == "VP8" {
+	switch pictures[0].Codec {
+	case "AV1":
+		format = "obu"
+	case "VP8":
 		format, file = "ivf", []byte("DKIF\x00\x00\x20\x00VP80")
 		for _, field := range []uint32{0 /* size */, frameRate, 1, uint32(len(pictures)), 0} {
 			file = order.AppendUint32(file, field)

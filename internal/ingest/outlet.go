@@ -3,6 +3,7 @@ package ingest
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,28 +24,28 @@ type destination struct {
 	open  *atomic.Int64 // counts its sessions that are open
 }
 
-// outlet is where one stream's media goes. A session's layers are fixed, so the outlet replaces its output when their number changes.
+// outlet is where one stream's media goes. A session's layers are fixed, so the outlet replaces its output when they change.
 // It does that at a keyframe, with which the new sessions go on air. Any goroutine may use it.
 type outlet struct {
 	destination
 
 	mu      sync.Mutex
-	layers  int
+	layers  []media.Codec
 	current *output // nil until setLayers
 	closed  bool
 }
 
-func (o *outlet) setLayers(layers int) {
+func (o *outlet) setLayers(layers []media.Codec) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.layers = layers; o.current == nil || layers == 0 {
+	if o.layers = layers; o.current == nil || len(layers) == 0 {
 		o.fit()
 	}
 }
 
 // fit is called with mu held.
 func (o *outlet) fit() {
-	if replaced := o.current; !o.closed && (replaced == nil || replaced.layers != o.layers) {
+	if replaced := o.current; !o.closed && (replaced == nil || !slices.Equal(replaced.layers, o.layers)) {
 		o.current = &output{destination: o.destination, layers: o.layers}
 		o.current.start(replaced)
 	}
@@ -56,7 +57,7 @@ func (o *outlet) writeVideo(layer int, pts time.Duration, frame *media.Frame) {
 	if frame.Key && layer == 0 {
 		o.fit()
 	}
-	if layer < o.current.layers {
+	if layer < len(o.current.layers) && o.current.layers[layer] == frame.Codec {
 		o.current.writeVideo(layer, pts, frame)
 	}
 }

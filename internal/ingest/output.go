@@ -41,11 +41,11 @@ const (
 
 func (r role) String() string { return [roles]string{"first", "second"}[r] }
 
-// output publishes one stream with a fixed number of layers to two origins, and opens each session again by itself.
+// output publishes one stream with fixed layers to two origins, and opens each session again by itself.
 // Its first fields are set before start. After that, any goroutine may write to it.
 type output struct {
 	destination
-	layers int
+	layers []media.Codec
 
 	id        string // tells its sessions' labels from any other's
 	stop      context.CancelCauseFunc
@@ -176,8 +176,8 @@ func (o *output) config(r role) publish.Config {
 		Endpoint: endpoint(o.doors.urls[0], o.stream) + "?" + query.Encode(), Doors: o.doors.urls[1:], Signaller: o.doors.signaller(o.token),
 		Codec: media.H264, Audio: true, Deaf: true, Options: dial.Options{Wire: dial.SegmentedWire},
 	}
-	for layer := range o.layers {
-		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer)})
+	for layer, codec := range o.layers {
+		config.Layers = append(config.Layers, publish.Layer{RID: strconv.Itoa(layer), Codec: codec})
 	}
 	return config
 }
@@ -207,7 +207,7 @@ func (o *output) writeVideo(layer int, pts time.Duration, frame *media.Frame) {
 
 func (o *output) writeAudio(pts time.Duration, packet []byte) {
 	o.write(func(s *publish.Session) { s.WriteAudio(o.epoch.Add(pts), packet) })
-	if o.layers == 0 {
+	if len(o.layers) == 0 {
 		o.noteKeyframe()
 	}
 }

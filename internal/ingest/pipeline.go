@@ -99,7 +99,7 @@ func (p *pipeline) setTracks(tracks []feed.Track) error {
 		case out == main:
 			out.setLayers(layers)
 		case slices.ContainsFunc(routes, func(r *route) bool { return r.out == out }):
-			out.setLayers(0)
+			out.setLayers(nil)
 		default:
 			delete(p.outlets, stream)
 			p.closing.Go(func() { out.close(errTrackGone) })
@@ -113,19 +113,25 @@ func (p *pipeline) setTracks(tracks []feed.Track) error {
 	return nil
 }
 
-// placesOf returns the place of each track that is published, and how many layers the stream has.
-func (p *pipeline) placesOf(tracks []feed.Track) (places []place, layers int, _ error) {
+// placesOf returns the place of each track that is published, and the codec of each of the stream's layers.
+func (p *pipeline) placesOf(tracks []feed.Track) (places []place, layers []media.Codec, _ error) {
 	stream := p.main.stream.Stream
 	var audio []feed.Track
 	for _, track := range tracks {
-		if !track.Video {
+		switch {
+		case !track.Video:
 			audio = append(audio, track)
-		} else if p.tools.ladder == nil || layers == 0 {
-			places, layers = append(places, place{track, stream, layers}), max(layers+1, len(p.tools.ladder))
+		case p.tools.ladder == nil:
+			places, layers = append(places, place{track, stream, len(layers)}), append(layers, carried[track.Codec])
+		case layers == nil:
+			places = append(places, place{track, stream, 0})
+			for _, rung := range p.tools.ladder {
+				layers = append(layers, carried[rung.Codec])
+			}
 		}
 	}
-	if layers > media.MaxLayers {
-		return nil, 0, signal.Refuse(signal.TooLarge, "the feed has %d video tracks, and a stream has at most %d layers", layers, media.MaxLayers)
+	if !media.FitsStream(layers) {
+		return nil, nil, signal.Refuse(signal.TooLarge, "the feed has %d video tracks, and a stream has at most %d layers in each codec and %d in all", len(layers), media.MaxLayers, media.VideoTracks)
 	}
 	languages := make([]string, len(audio))
 	copy(languages, p.main.languages)

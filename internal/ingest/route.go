@@ -38,14 +38,14 @@ func newRoute(at place, out *outlet, tools tools) (*route, error) {
 			return nil, signal.Refuse(signal.UnsupportedCodec, "the video is %s: set the encoder to H.264 or HEVC", codec)
 		}
 		var layers []sink
-		for i := range tools.ladder {
-			layers = append(layers, videoSink(out, i))
+		for i, rung := range tools.ladder {
+			layers = append(layers, videoSink(out, i, carried[rung.Codec]))
 		}
 		r.convert(tools.ffmpeg, job, layers...)
-	case codec == feed.H264:
-		r.sink = videoSink(out, at.layer)
+	case carried[codec] != 0:
+		r.sink = videoSink(out, at.layer, carried[codec])
 	case at.track.Video:
-		return nil, needsLadder("the video is "+string(codec), "set the encoder to H.264")
+		return nil, needsLadder("the video is "+string(codec), "set the encoder to H.264 or AV1")
 	case codec == feed.Opus:
 		r.sink = audioSink(out)
 	case !convertible:
@@ -89,9 +89,9 @@ func (r *route) close() {
 	}
 }
 
-func videoSink(out *outlet, index int) sink {
+func videoSink(out *outlet, index int, codec media.Codec) sink {
 	warnings := rate.Sometimes{Interval: warningInterval}
-	layer := newLayer(func(cause error) {
+	layer := newLayer(codec, func(cause error) {
 		warnings.Do(func() { out.log.Warn("the video freezes until its next keyframe", "track", index, "because", cause) })
 	})
 	return func(packet feed.Packet) error {

@@ -4,20 +4,16 @@ import (
 	"errors"
 	"time"
 
-	spsparser "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/media/codec/h264"
+	"spillway.example/spillway/internal/media/codec"
 )
 
 // keyframeTimeout is how much video may come without a keyframe to start from. x264's default period is 10 s at 25 frames a second.
 const keyframeTimeout = 15 * time.Second
 
 var (
-	errBFrames    = needsLadder("the video has B-frames", "set the encoder's B-frames to 0")
-	errInterlaced = needsLadder("the video is interlaced", "set the encoder to progressive")
 	errNoKeyframe = needsLadder("the video has no usable IDR keyframes", "set a keyframe every 2 s, with SPS and PPS, and turn off intra refresh and open GOP")
 	errHugeFrame  = signal.Refuse(signal.TooLarge, "a frame is over %d kB: lower the encoder's bitrate or buffer size", media.MaxFramePayloads*media.MaxPayload/1000)
 
@@ -27,14 +23,11 @@ var (
 	errLoss = errors.New("part of the feed was lost, or came too late")
 )
 
-func needsLadder(problem, remedy string) error {
-	return signal.Refuse(signal.UnsupportedCodec, "%s, which WebRTC viewers cannot play: %s, or start the gateway with --ladder", problem, remedy)
-}
-
-// layer turns one track's H.264 pictures into frames for WHIP. It yields only those that a viewer can decode:
+// layer turns one track's pictures into frames for WHIP. It yields only those that a viewer can decode:
 // a keyframe with its parameter sets, and what follows that without a gap. It does no I/O.
 type layer struct {
-	recutter *h264.Recutter
+	format   codec.Format
+	recutter codec.Recutter
 	broke    func(cause error) // hears why the layer has begun to wait for a keyframe
 
 	state        layerState
@@ -50,7 +43,9 @@ const (
 	flowing
 )
 
-func newLayer(broke func(error)) *layer { return &layer{recutter: h264.NewRecutter(nil), broke: broke} }
+func newLayer(c media.Codec, broke func(error)) *layer {
+	return &layer{format: codec.FormatOf(c), recutter: codec.NewRecutter(c, nil), broke: broke}
+}
 
 // take returns the picture's frame, or nil if it is dropped. An error means that the track is unfit for viewers.
 func (l *layer) take(p feed.Packet) (*media.Frame, error) {
@@ -62,7 +57,7 @@ func (l *layer) take(p feed.Packet) (*media.Frame, error) {
 	if p.AfterLoss || l.state == unstarted {
 		l.await(p.DTS, errLoss)
 	}
-	payloads := h264.Format{}.Pack(p.Data, media.MaxPayload)
+	payloads := l.format.Pack(p.Data, media.MaxPayload)
 	if len(payloads) >= media.MaxFramePayloads {
 		return nil, errHugeFrame
 	}
@@ -71,17 +66,13 @@ func (l *layer) take(p feed.Packet) (*media.Frame, error) {
 	if err != nil {
 		l.await(p.DTS, err)
 	}
+	if err := checkFitness(l.recutter, p, frame, err); err != nil {
+		return nil, err
+	}
 	if frame != nil && frame.Key {
-		if err := checkSequence(p); err != nil {
-			return nil, err
-		}
 		l.state = flowing
 	}
-	switch pixels := l.recutter.UnusualPixels(); {
-	case l.recutter.BFrames():
-		return nil, errBFrames
-	case pixels != "":
-		return nil, needsLadder("the video is "+pixels, "set the encoder to 8-bit 4:2:0")
+	switch {
 	case l.state == flowing:
 		return frame, nil
 	case p.DTS-l.waitingSince <= keyframeTimeout:
@@ -99,20 +90,4 @@ func (l *layer) await(dts time.Duration, cause error) {
 	if l.state != awaitingKeyframe {
 		l.state, l.waitingSince = awaitingKeyframe, dts
 	}
-}
-
-// checkSequence refuses a track by its first keyframe's SPS if it can, so that nothing of the track goes on air.
-func checkSequence(keyframe feed.Packet) error {
-	for unit := range feed.Units(keyframe.Data) {
-		var sps spsparser.SPS
-		switch {
-		case spsparser.NALUType(unit[0]&0x1f) != spsparser.NALUTypeSPS || sps.Unmarshal(unit) != nil:
-		case !sps.FrameMbsOnlyFlag:
-			return errInterlaced
-		// Some encoders allow for reordering and never use it. Those do not delay their pictures for it either.
-		case keyframe.PTS > keyframe.DTS && sps.VUI != nil && sps.VUI.BitstreamRestriction != nil && sps.VUI.BitstreamRestriction.MaxNumReorderFrames > 0:
-			return errBFrames
-		}
-	}
-	return nil
 }

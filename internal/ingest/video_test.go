@@ -9,6 +9,7 @@ import (
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/lab/synth"
 )
 
@@ -33,7 +34,7 @@ func TestALayerYieldsOnlyWhatAViewerCanDecode(t *testing.T) {
 	packets = slices.Delete(packets, 9, 10)[1:] // the feed begins within a group, and loses a picture unnoticed
 	var got []uint32
 	breaks := 0
-	l := newLayer(func(error) { breaks++ })
+	l := newLayer(media.H264, func(error) { breaks++ })
 	for _, packet := range packets {
 		if frame := testkit.Must(l.take(packet)); frame != nil {
 			var reader synth.Reader
@@ -52,7 +53,7 @@ func TestALayerYieldsOnlyWhatAViewerCanDecode(t *testing.T) {
 }
 
 func TestVideoWithoutKeyframesIsRefused(t *testing.T) {
-	l := newLayer(nil)
+	l := newLayer(media.H264, nil)
 	for _, packet := range film(400, 1000, func(int) bool { return true })[1:] {
 		if frame, err := l.take(packet); frame != nil || errors.Is(err, errNoKeyframe) != (packet.DTS > keyframeTimeout+frameTime) {
 			t.Fatalf("at %v: %v, %v", packet.DTS, frame, err)
@@ -62,7 +63,7 @@ func TestVideoWithoutKeyframesIsRefused(t *testing.T) {
 
 func TestLossesThatHitEveryKeyframeAreNamed(t *testing.T) {
 	const period = 50
-	l, packets := newLayer(func(error) {}), film(500, period, func(int) bool { return true })
+	l, packets := newLayer(media.H264, func(error) {}), film(500, period, func(int) bool { return true })
 	var err error
 	for i := 0; i < len(packets) && err == nil; i++ {
 		if packets[i].AfterLoss = i%period == 1; i%period != 0 {
@@ -78,7 +79,7 @@ func FuzzLayer(f *testing.F) {
 	packets := film(2, 2, func(i int) bool { return i == 0 })
 	f.Add(packets[0].Data, packets[1].Data)
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		l := newLayer(func(error) {})
+		l := newLayer(media.H264, func(error) {})
 		for _, data := range [][]byte{first, second} {
 			if frame, _ := l.take(feed.Packet{Data: data, AfterLoss: true}); frame != nil && !frame.Key {
 				t.Fatal("a delta follows a loss")

@@ -39,3 +39,14 @@ func (s Codecs) First() Codec { return Codec(bits.TrailingZeros8(uint8(s))) }
 func (f *Frame) InFirstLadder() bool {
 	return f.Track == Audio || f.Track < MaxLayers && (f.Codecs == 0 || f.Codec == f.Codecs.First())
 }
+
+// FitsStream reports whether one stream can have layers in all these codecs, which are given once for each layer.
+func FitsStream(layers []Codec) bool {
+	counts := map[Codec]int{}
+	for _, codec := range layers {
+		if counts[codec]++; counts[codec] > MaxLayers {
+			return false
+		}
+	}
+	return len(layers) <= VideoTracks
+}

@@ -6,11 +6,13 @@ import (
 	"iter"
 	"time"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
+	av1parser "github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
+
+	"spillway.example/spillway/internal/media/codec/av1"
 )
 
 const recoveryPointSEI, mpeg2SequenceHeader = 6, 0xb3
@@ -30,8 +32,7 @@ func Units(picture []byte) iter.Seq[[]byte] {
 func IsEntryPoint(codec Codec, picture []byte) bool {
 	switch codec {
 	case AV1:
-		var units av1.Bitstream
-		return units.Unmarshal(picture) == nil && av1.IsRandomAccess2(units)
+		return av1.IsKey(picture)
 	case VP9:
 		var header vp9.Header
 		return header.Unmarshal(picture) == nil && !header.ShowExistingFrame && !header.NonKeyFrame
@@ -69,12 +70,8 @@ type Shape struct {
 func ShapeOf(codec Codec, picture []byte) Shape {
 	switch codec {
 	case AV1:
-		var units av1.Bitstream
-		_ = units.Unmarshal(picture) // a picture that cannot be read has no units
-		for _, unit := range units {
-			if header := new(av1.SequenceHeader); header.Unmarshal(unit) == nil {
-				return Shape{width: header.Width(), height: header.Height()}
-			}
+		if header := new(av1parser.SequenceHeader); header.Unmarshal(av1.WithoutTiming(av1.SequenceHeader(picture))) == nil {
+			return Shape{width: header.Width(), height: header.Height()}
 		}
 	case VP9:
 		if header := new(vp9.Header); header.Unmarshal(picture) == nil {

@@ -87,7 +87,7 @@ func makeLayer(t *testing.T, rate string, pictures, wanted int, edit func(*feed.
 	}
 	encode := "-v error -f lavfi -i testsrc2=s=160x90:r=" + rate + " -frames 200 -c:v libx264 -tune zerolatency -f mpegts -"
 	source := mpegts.NewReader(bytes.NewReader(testkit.Must(exec.CommandContext(t.Context(), string(program), strings.Fields(encode)...).Output())))
-	job, _ := Ladder{{90, 100}}.From(feed.H264)
+	job, _ := Ladder{{90, 100, feed.H264}}.From(feed.H264)
 	made := make(chan feed.Packet, pictures)
 	converter := NewConverter(program, job, func(_ int, p feed.Packet) { made <- p }, slog.New(slog.DiscardHandler))
 	defer converter.Close()

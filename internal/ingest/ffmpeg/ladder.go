@@ -15,13 +15,16 @@ import (
 )
 
 // Rung is one layer of a ladder.
-type Rung struct{ Height, Kbit int }
+type Rung struct {
+	Height, Kbit int
+	Codec        feed.Codec
+}
 
 // Ladder lists the layers to encode, lowest first. A source that is smaller than the top one scales all the heights down alike.
 type Ladder []Rung
 
 // DefaultLadder suits sport at 1080p.
-var DefaultLadder = Ladder{{360, 600}, {720, 2000}, {1080, 6000}}
+var DefaultLadder = Ladder{{360, 600, feed.H264}, {720, 2000, feed.H264}, {1080, 6000, feed.H264}}
 
 // decoders has the IVF code of each codec that a ladder can be made from, and the options that ffmpeg needs besides.
 var decoders = map[feed.Codec]struct{ fourCC, options string }{
@@ -33,7 +36,7 @@ func ParseLadder(text string) (ladder Ladder, err error) {
 	const minHeight, maxHeight, minKbit, maxKbit = 90, 2160, 50, 30_000
 	for item := range strings.SplitSeq(text, ",") {
 		height, kbit, _ := strings.Cut(strings.TrimSpace(item), ":")
-		var rung Rung
+		rung := Rung{Codec: feed.H264}
 		rung.Height, _ = strconv.Atoi(height) // what is no number is out of range
 		rung.Kbit, _ = strconv.Atoi(kbit)
 		if rung.Height < minHeight || rung.Height > maxHeight || rung.Kbit < minKbit || rung.Kbit > maxKbit {

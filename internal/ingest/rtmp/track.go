@@ -8,6 +8,7 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
 	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/media/codec/av1"
 )
 
 // These name every codec that the library lets through.
@@ -38,7 +39,7 @@ type track struct {
 }
 
 // configureVideo takes a sequence header, which has at most one of the three.
-func (t *track) configureVideo(avc *mp4.AVCDecoderConfiguration, hevc *mp4.HvcC, av1 *mp4.Av1C) error {
+func (t *track) configureVideo(avc *mp4.AVCDecoderConfiguration, hevc *mp4.HvcC, av1C *mp4.Av1C) error {
 	t.header, t.sets = nil, nil
 	switch {
 	case avc != nil:
@@ -54,8 +55,8 @@ func (t *track) configureVideo(avc *mp4.AVCDecoderConfiguration, hevc *mp4.HvcC,
 			}
 		}
 	}
-	if t.header = t.sets.annexB(); av1 != nil {
-		t.header = av1.ConfigOBUs
+	if t.header = t.sets.annexB(); av1C != nil {
+		t.header = av1C.ConfigOBUs
 	}
 	return t.checkHeader()
 }
@@ -83,6 +84,13 @@ func (t *track) unwrap(payload []byte) (packet feed.Packet, err error) {
 		if packet.Data, err = t.annexB(payload); err == nil {
 			err = t.takeSets(packet.Data)
 		}
+	case feed.AV1: // a keyframe's own sequence header is newer than the track's
+		if av1.SequenceHeader(payload) == nil {
+			if led := slices.Concat(t.header, payload); av1.IsKey(led) {
+				packet.Data = led
+			}
+		}
+		return packet, nil
 	case feed.AAC:
 		packet.Data, err = t.adts(slices.Concat(t.header, payload))
 	}

@@ -7,14 +7,16 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/abema/go-mp4"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4/seekablebuffer"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+	"github.com/bluenviron/mediacommon/v2/pkg/seekablebuffer"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/av1"
 )
 
 const audioRate, audioChannels = 48_000, 2
@@ -27,8 +29,9 @@ const videoTimeStep = 9
 type Init struct {
 	Name          string // a file name made from a hash of Data
 	Data          []byte
-	Codec         string // as RFC 6381 writes it
-	Width, Height int    // zero for audio
+	Codec         string      // as RFC 6381 writes it
+	Width, Height int         // zero for audio
+	Video         media.Codec // likewise
 
 	codec codecs.Codec
 }
@@ -56,28 +59,47 @@ func newInit(codec codecs.Codec) (init *Init, err error) {
 	init = &Init{codec: codec}
 	switch codec := codec.(type) {
 	case *codecs.H264:
-		var sps h264.SPS
-		if err := sps.Unmarshal(codec.SPS); err != nil {
-			return nil, fmt.Errorf("reading the SPS: %w", err)
-		}
-		init.Codec, init.Width, init.Height = fmt.Sprintf("avc1.%x", codec.SPS[1:4]), sps.Width(), sps.Height()
+		err = init.describeH264(codec)
+	case *codecs.AV1:
+		err = init.describeAV1(codec)
 	case *codecs.Opus:
 		init.Codec = "opus"
 	case *codecs.MPEG4Audio:
 		init.Codec = "mp4a.40.2"
 	default:
-		return nil, fmt.Errorf("the codec %T is not one that is packaged", codec)
+		err = fmt.Errorf("the codec %T is not one that is packaged", codec)
+	}
+	if err != nil {
+		return nil, err
 	}
 	init.Data, err = Header(init)
-	init.Name = NameOfInit(init.Data)
+	init.Name = initPrefix + videoFormats[init.Video].tag + hashOf(init.Data)
 	return init, err
 }
 
-// NameOfInit returns the Name of the Init that has this Data.
-func NameOfInit(data []byte) string { return fmt.Sprintf("init-%.8x.mp4", sha256.Sum256(data)) }
+const initPrefix = "init-"
+
+func hashOf(data []byte) string { return fmt.Sprintf("%.8x.mp4", sha256.Sum256(data)) }
+
+// IsInitOf reports whether a name is that of the Init which has this Data.
+func IsInitOf(name string, data []byte) bool { return strings.HasSuffix(name, "-"+hashOf(data)) }
+
+// VideoOf returns the codec of the video track whose Init has a name.
+func VideoOf(name string) media.Codec {
+	for c, format := range videoFormats {
+		if format.tag != "" && strings.HasPrefix(name, initPrefix+format.tag) {
+			return c
+		}
+	}
+	return media.H264
+}
 
 // ParseInit reads the Data of an Init.
 func ParseInit(data []byte) (*Init, error) {
+	path := mp4.BoxPath{mp4.BoxTypeMoov(), mp4.BoxTypeTrak(), mp4.BoxTypeMdia(), mp4.BoxTypeMinf(), mp4.BoxTypeStbl(), mp4.BoxTypeStsd(), mp4.BoxTypeAv01(), mp4.BoxTypeAv1C()}
+	if boxes, _ := mp4.ExtractBoxWithPayload(bytes.NewReader(data), nil, path); len(boxes) == 1 { // as in Header
+		return newInit(configureAV1(boxes[0].Payload.(*mp4.Av1C).ConfigOBUs))
+	}
 	var parsed fmp4.Init
 	if err := parsed.Unmarshal(bytes.NewReader(data)); err != nil {
 		return nil, err
@@ -91,10 +113,17 @@ func ParseInit(data []byte) (*Init, error) {
 // Header returns the start of a file that has the given tracks, which are numbered from 1.
 func Header(tracks ...*Init) ([]byte, error) {
 	var header fmp4.Init
+	var standIn, original []byte // the library cannot read every sequence header of AV1, so it gets another of the same length
 	for i, track := range tracks {
-		header.Tracks = append(header.Tracks, &fmp4.InitTrack{ID: i + 1, TimeScale: uint32(track.time(media.Second)), Codec: track.codec})
+		codec := track.codec
+		if config, isAV1 := codec.(*codecs.AV1); isAV1 {
+			plain := av1.WithoutTiming(config.SequenceHeader)
+			codec, standIn, original = &codecs.AV1{SequenceHeader: plain}, plain[1:], config.SequenceHeader[1:]
+		}
+		header.Tracks = append(header.Tracks, &fmp4.InitTrack{ID: i + 1, TimeScale: uint32(track.time(media.Second)), Codec: codec})
 	}
-	return marshal(header.Marshal)
+	data, err := marshal(header.Marshal)
+	return bytes.Replace(data, standIn, original, 1), err
 }
 
 // time converts a position to the track's own clock.

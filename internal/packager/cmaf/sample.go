@@ -1,18 +1,14 @@
 package cmaf
 
 import (
-	"errors"
 	"math"
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/fmp4"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/media/codec"
 )
 
 const (
@@ -36,33 +32,6 @@ func (s Sample) Key() bool { return s.Init != nil }
 
 // End returns where the sample ends if none follows it.
 func (s Sample) End() media.Position { return s.Position + s.Length }
-
-// H264 converts a frame. A keyframe keeps its parameter sets, so the size of the picture can change inside a segment.
-func H264(frame *media.Frame) (Sample, error) {
-	picture, err := codec.FormatOf(media.H264).Unpack(nil, frame.Payloads)
-	if err != nil {
-		return Sample{}, err
-	}
-	sample, units := Sample{Position: frame.Position, Length: LastPictureLength}, slices.Collect(feed.Units(picture))
-	if sample.Data, err = h264.AVCC(units).Marshal(); err != nil || !frame.Key {
-		return sample, err
-	}
-	if sample.Init, err = initOfKeyframe(units); err != nil {
-		return Sample{}, err
-	}
-	return sample, nil
-}
-
-func initOfKeyframe(units [][]byte) (*Init, error) {
-	sets := map[h264.NALUType][]byte{}
-	for _, unit := range units {
-		sets[h264.NALUType(unit[0]&0x1f)] = unit
-	}
-	if sets[h264.NALUTypeSPS] == nil || sets[h264.NALUTypePPS] == nil {
-		return nil, errors.New("a keyframe lacks its parameter sets")
-	}
-	return newInit(&codecs.H264{SPS: slices.Clone(sets[h264.NALUTypeSPS]), PPS: slices.Clone(sets[h264.NALUTypePPS])})
-}
 
 // Opus converts one packet.
 func Opus(position media.Position, packet []byte) Sample {
@@ -171,17 +140,11 @@ func (i *Init) Outline(segment []byte) (_ Outline, ok bool) {
 		return Outline{}, false
 	}
 	first, last, usual := samples[0], samples[len(samples)-1], aacFrameLength
-	switch i.codec.(type) {
-	case *codecs.Opus:
+	if i.Codec == OpusInit.Codec {
 		usual = Opus(last.Position, last.Data).Length
-	case *codecs.H264:
+	} else if i.codec.IsVideo() {
 		if usual = LastPictureLength; first.Key() {
-			var units h264.AVCC
-			err := units.Unmarshal(first.Data)
-			if err == nil {
-				first.Init, err = initOfKeyframe(units)
-			}
-			if err != nil {
+			if first.Init = initOfStored(first.Data); first.Init == nil {
 				return Outline{}, false
 			}
 		}

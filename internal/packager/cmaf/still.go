@@ -4,24 +4,29 @@ import (
 	_ "embed"
 	"slices"
 
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-
-	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec"
 )
 
-// blankPicture was made by: ffmpeg -f lavfi -i color=black:s=320x180 -frames:v 1 -c:v libx264 -profile:v baseline -bsf:v filter_units=remove_types=6 blank.h264
-//
-//go:embed blank.h264
-var blankPicture []byte
+// These were made by "ffmpeg -f lavfi -i color=black:s=320x180 -frames:v 1", and then:
+var (
+	// -c:v libx264 -profile:v baseline -bsf:v filter_units=remove_types=6 blank.h264
+	//
+	//go:embed blank.h264
+	blankH264 []byte
+	// -c:v libaom-av1 blank.obu
+	//
+	//go:embed blank.obu
+	blankAV1 []byte
+)
 
-// Blank is a black keyframe.
-var Blank = func() Sample {
-	units := slices.Collect(feed.Units(blankPicture))
-	data, _ := h264.AVCC(units).Marshal() // the picture is a constant
-	init, _ := initOfKeyframe(units)
-	return Sample{Length: LastPictureLength, Init: init, Data: data}
-}()
+// Blanks has a black keyframe in each codec.
+var Blanks = map[media.Codec]Sample{media.H264: blank(media.H264, blankH264), media.AV1: blank(media.AV1, blankAV1)}
+
+func blank(c media.Codec, picture []byte) Sample {
+	sample, _ := Picture(&media.Frame{Codec: c, Key: true, Payloads: codec.FormatOf(c).Pack(picture, media.MaxPayload)}) // the picture is a constant
+	return sample
+}
 
 // Still returns a fragment that shows the last picture of a group from start to end. The pictures before it are only there to be decoded, and take no time.
 func Still(group []Sample, start, end media.Position) []byte {

@@ -31,7 +31,7 @@ var errTooLarge = fmt.Errorf("the sender has sent over %d MB for 2 s of its time
 
 // Stream holds the newest segments of one stream. It is not safe for concurrent use, except that readers may share it.
 type Stream struct {
-	// Lost is called for each frame of an H.264 stream that no segment will have, and once for each run of frames that the stream has missed.
+	// Lost is called for each frame of a supported stream that no segment will have, and once for each run of frames that the stream has missed.
 	Lost func(why error)
 
 	tracks       [Renditions]track
@@ -87,17 +87,17 @@ func (s *Stream) Add(frame *media.Frame) {
 	case s.unsupported != nil:
 	case frame.Codec == media.Opus:
 		s.addOpus(frame)
-	case frame.Codec != media.H264:
-		s.unsupported = fmt.Errorf("HLS carries only H.264 video, and the sender's is %v", frame.Codec)
+	case !cmaf.Carries(frame.Codec):
+		s.unsupported = fmt.Errorf("HLS carries only H.264 and AV1 video, and the sender's is %v", frame.Codec)
 	default:
 		s.addPicture(frame)
 	}
 }
 
-// addPicture takes an H.264 frame. One that cannot be read costs the rest of its group, on its own layer.
+// addPicture takes a frame. One that cannot be read costs the rest of its group, on its own layer.
 func (s *Stream) addPicture(frame *media.Frame) {
 	t := &s.tracks[frame.Track]
-	sample, err := cmaf.H264(frame)
+	sample, err := cmaf.Picture(frame)
 	if err != nil {
 		t.skip(frame.Position, frame.Key)
 		s.unreadable = err

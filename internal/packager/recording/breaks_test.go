@@ -236,7 +236,7 @@ func TestALastTakeWithoutVideoShowsNoEarlierPicture(t *testing.T) {
 		data := testkit.Must(fetch(dir, entry.Name))
 		if entry.Start < afterNoon(7.5) {
 			decoder.Play(t, data)
-		} else if samples := hlstest.Samples(t, data); len(samples) != 1 || !bytes.Equal(samples[0].Payload, cmaf.Blank.Data) {
+		} else if samples := hlstest.Samples(t, data); len(samples) != 1 || !bytes.Equal(samples[0].Payload, cmaf.Blanks[media.H264].Data) {
 			t.Errorf("%s is not blank", entry.Name)
 		}
 	}

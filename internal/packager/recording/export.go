@@ -121,13 +121,16 @@ func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments [
 		// Programs take the header's picture size for that of the whole file.
 		var largest *cmaf.Init
 		seen := map[string]bool{}
-		for _, s := range segments[first:] {
+		for i, s := range segments[first:] {
 			if seen[s.init] {
 				continue
 			}
 			init, err := r.readInit(s.stored)
 			if err := cmp.Or(err, r.checkInit(s.init)); err != nil {
 				return nil, nil, err
+			}
+			if largest != nil && init.Video != largest.Video {
+				return nil, nil, codecChange(segments[first+i-1].stored, s.stored)
 			}
 			if seen[s.init] = true; largest == nil || init.Width*init.Height > largest.Width*largest.Height {
 				largest = init
@@ -141,11 +144,18 @@ func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments [
 	return tracks, segments, nil
 }
 
+// codecChange says how to export a recording in which one sender's video follows another's of a different codec.
+func codecChange(last, next stored) error {
+	const layout = "2006-01-02T15:04:05.000Z07:00"
+	return fmt.Errorf("the video changes from %v to %v, and a file has one codec; export it once with --to %s and once with --from %s", cmaf.VideoOf(last.init), cmaf.VideoOf(next.init),
+		last.timeOf(max(last.framesEnd()-cmaf.LastPictureLength, last.start+cmaf.MinSampleLength)).Format(layout), next.timeOf(next.start+cmaf.MinSampleLength).Format(layout))
+}
+
 // checkInit compares an initialisation section with the hash in its name.
 func (r *Recording) checkInit(name string) error {
 	path := filepath.Join(r.folder, name)
 	data, err := os.ReadFile(path)
-	if err == nil && cmaf.NameOfInit(data) != name {
+	if err == nil && !cmaf.IsInitOf(name, data) {
 		return fmt.Errorf("%s is damaged: its bytes do not match its name", path)
 	}
 	return err

@@ -33,6 +33,14 @@ func nameOfMade(kind string, start, end media.Position, source string) string {
 	return fmt.Sprintf("%s-%d-%d-%s", kind, start, end, source)
 }
 
+// nameOfBlank returns the name that a replay has for blankName.
+func nameOfBlank(codec media.Codec) string {
+	if codec == media.H264 {
+		return blankName
+	}
+	return strings.ToLower(codec.String()) + "-" + blankName
+}
+
 // renditionOfFile returns the one that a file's name begins with, or hls.Renditions.
 func renditionOfFile(name string) (r hls.Rendition) {
 	for r < hls.Renditions && !strings.HasPrefix(name, r.String()) {
@@ -59,7 +67,11 @@ func (r *Recorder) ReadFile(id media.StreamID, name string) ([]byte, error) {
 
 // readFile reads the whole recording only for a still.
 func readFile(folder, name string, read func() (*Recording, error)) ([]byte, error) {
-	for _, init := range []*cmaf.Init{cmaf.OpusInit, cmaf.AACInit, cmaf.Blank.Init} { // no file need have them
+	inits := []*cmaf.Init{cmaf.OpusInit, cmaf.AACInit} // no file need have them
+	for _, blank := range cmaf.Blanks {
+		inits = append(inits, blank.Init)
+	}
+	for _, init := range inits {
 		if name == init.Name {
 			return init.Data, nil
 		}
@@ -85,8 +97,11 @@ func readFile(folder, name string, read func() (*Recording, error)) ([]byte, err
 		return nil, os.ErrNotExist
 	case kind == silenceKind:
 		return silence(clockOf(renditionOfFile(source)), start, end), nil
-	case source == blankName:
-		return cmaf.Still([]cmaf.Sample{cmaf.Blank}, start, end), nil
+	}
+	for codec, blank := range cmaf.Blanks {
+		if source == nameOfBlank(codec) {
+			return cmaf.Still([]cmaf.Sample{blank}, start, end), nil
+		}
 	}
 	recording, err := read()
 	if err != nil {

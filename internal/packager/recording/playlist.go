@@ -39,7 +39,7 @@ type numbering struct {
 // the audio, another layer stands in for one that has stopped, and a still picture for all of them.
 func (r *Recording) Playlist(rendition hls.Rendition, ended, slides bool) hls.Playlist {
 	p := hls.Playlist{Ended: ended}
-	if rendition.IsVideo() && !r.hasVideo() {
+	if rendition.IsVideo() && r.firstCodec() == 0 {
 		return p
 	}
 	all := r.fullListing(rendition, ended)
@@ -58,7 +58,11 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended, slides bool) hls.Pl
 		p.Slide(numbers.Entries, numbers.Discontinuities)
 	}
 	p.Entries = make([]hls.Entry, len(entries))
+	codec := r.firstCodec()
 	for i, e := range entries {
+		if e.name == blankName {
+			e.name, e.init = nameOfBlank(codec), cmaf.Blanks[codec].Init.Name
+		}
 		p.Entries[i] = hls.Entry{Name: e.name, Init: e.init, Start: e.start - e.dated, Length: e.end - e.start, Discontinuity: i > 0 && e.span != entries[i-1].span}
 		if e.made != "" && e.name != "" {
 			p.Entries[i].Name = nameOfMade(e.made, e.start, e.end, e.name)
@@ -214,7 +218,7 @@ func pictures(own []stored, first int, start, end media.Position) []stored {
 // If that picture's group is too large to send again and again, the filler is a gap.
 func stillOf(segments []stored) stored {
 	if len(segments) == 0 {
-		return stored{name: blankName, init: cmaf.Blank.Init.Name, made: stillKind, independent: true}
+		return stored{name: blankName, made: stillKind, independent: true}
 	}
 	last, bytes := lastOf(segments), 0
 	for _, s := range segments[keyframeOf(segments, len(segments)-1):] {

@@ -80,8 +80,16 @@ func (r *Recording) segments(rendition hls.Rendition) (segments []stored) {
 	return segments
 }
 
-func (r *Recording) hasVideo() bool {
-	return slices.ContainsFunc(r.takes, func(t take) bool { return len(t.segments[0])+len(t.segments[1])+len(t.segments[2]) > 0 })
+// firstCodec returns that of the recording's first video, or zero if it has none.
+func (r *Recording) firstCodec() media.Codec {
+	for i := range r.takes {
+		for _, own := range r.takes[i].segments[:media.MaxLayers] {
+			if len(own) > 0 {
+				return cmaf.VideoOf(own[0].init)
+			}
+		}
+	}
+	return 0
 }
 
 // Streams lists a broadcast's recorded streams. Those with video and audio come first, and those without video last.

@@ -4,37 +4,22 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
-	"os"
-	"os/exec"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/pion/rtp/codecs"
-	"github.com/pion/webrtc/v4/pkg/media/ivfreader"
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/codectest"
 )
 
-// clips are 48 frames of ffmpeg's testsrc2 at 160x96, with a keyframe every 32. journal/av1.md has the commands.
 var clips = map[string]struct{ disposable int }{"svt-rtc": {24}, "svt-reordered": {12}, "aom-tiles": {0}}
-
-func read(clip string) (units [][]byte) {
-	reader, _, err := ivfreader.NewWith(bytes.NewReader(testkit.Must(os.ReadFile("testdata/" + clip + ".ivf"))))
-	for err == nil {
-		var unit []byte
-		if unit, _, err = reader.ParseNextFrame(); err == nil {
-			units = append(units, unit)
-		}
-	}
-	return units
-}
 
 // recut passes a clip through Pion's packetizer and a Recutter.
 func recut(t *testing.T, clip string, limit uint16) (frames []*media.Frame) {
 	var r Recutter
-	for i, unit := range read(clip) {
+	for i, unit := range codectest.Pictures(clip) {
 		frame, err := r.Recut(new(codecs.AV1Payloader).Payload(limit, unit))
 		if err != nil {
 			t.Fatalf("frame %d of %s: %v", i, clip, err)
@@ -67,23 +52,11 @@ func TestRealEncodersFramesPassUnchangedAndAreMarked(t *testing.T) {
 }
 
 func TestADecoderShowsTheSamePicturesWithoutTheDisposableOnesAndWithUserData(t *testing.T) {
-	if err := exec.Command("ffmpeg", "-h", "decoder=libdav1d").Run(); err != nil {
-		t.Skip("it needs ffmpeg")
-	}
-	hashes := func(stream []byte) (all []string) {
-		decoder := exec.Command("ffmpeg", strings.Fields("-v error -xerror -c:v libdav1d -f obu -i - -fps_mode passthrough -f framemd5 -")...)
-		decoder.Stdin = bytes.NewReader(stream)
-		for line := range strings.Lines(string(testkit.Must(decoder.Output()))) {
-			if line[0] != '#' {
-				all = append(all, line[strings.LastIndex(line, " "):])
-			}
-		}
-		return all
-	}
+	hashes := func(stream []byte) []string { return codectest.HashesOfFile(t, "obu", stream) }
 	for clip := range clips {
 		var thinned []byte
 		var want []string
-		all := hashes(bytes.Join(read(clip), nil))
+		all := hashes(bytes.Join(codectest.Pictures(clip), nil))
 		for i, frame := range recut(t, clip, 1200) {
 			if !frame.Disposable {
 				thinned, want = testkit.Must(Format{}.Unpack(thinned, WithUserData(frame.Payloads, [][]byte{[]byte("goal")}))), append(want, all[i])
@@ -97,21 +70,21 @@ func TestADecoderShowsTheSamePicturesWithoutTheDisposableOnesAndWithUserData(t *
 
 func TestAFrameThatLacksAnythingIsRefused(t *testing.T) {
 	for clip := range clips {
-		key := Format{}.Pack(read(clip)[0], 100)
-		for _, payloads := range [][][]byte{key[:len(key)-1], key[1:], Format{}.Pack(read(clip)[1], 100)} {
+		key := Format{}.Pack(codectest.Pictures(clip)[0], 100)
+		for _, payloads := range [][][]byte{key[:len(key)-1], key[1:], Format{}.Pack(codectest.Pictures(clip)[1], 100)} {
 			if frame, err := new(Recutter).Recut(payloads); err == nil {
 				t.Errorf("%s gives %+v", clip, frame)
 			}
 		}
 	}
 	var r Recutter
-	units := read("svt-reordered")
+	units := codectest.Pictures("svt-reordered")
 	testkit.Must(r.Recut(Format{}.Pack(units[0], 100)))
 	hidden := testkit.Must(split(units[1]))
 	if _, err := r.Recut(pack(hidden[:len(hidden)-1], 100)); !errors.Is(err, errIncomplete) {
 		t.Errorf("hidden pictures without the shown one give %v", err)
 	}
-	tiles := testkit.Must(split(read("aom-tiles")[0]))
+	tiles := testkit.Must(split(codectest.Pictures("aom-tiles")[0]))
 	if _, err := r.Recut(pack(tiles[:2], 100)); len(tiles) != 4 || !errors.Is(err, errIncomplete) {
 		t.Errorf("a picture without its tiles, of %d OBUs, gives %v", len(tiles), err)
 	}
@@ -142,7 +115,7 @@ func TestPayloadsAreEvenAndOnlyTheLastEndsWithAnOBU(t *testing.T) {
 
 func FuzzRecut(f *testing.F) {
 	for clip := range clips {
-		units := read(clip)
+		units := codectest.Pictures(clip)
 		f.Add(pack(testkit.Must(split(units[0])), 1<<13)[0], pack(testkit.Must(split(units[2])), 1<<13)[0])
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {

@@ -55,6 +55,7 @@ type sequence struct {
 	decoderModel                   bool
 	removalBits                    int
 	modelledPoints                 []int // operating_point_idc of each that has a decoder model
+	levelAt, sizesAt               int   // the places of the first operating point's level, and of all that follows the points
 	widthBits, heightBits          int
 	width, height                  int // the largest
 	idBits                         int // zero if frames have no ids
@@ -70,6 +71,7 @@ func readSequence(body []byte) (s sequence, _ error) {
 	} else {
 		s.readOperatingPoints(r, s.readTiming(r))
 	}
+	s.sizesAt = r.at
 	s.widthBits, s.heightBits = r.bits(4)+1, r.bits(4)+1
 	s.width, s.height = r.bits(s.widthBits)+1, r.bits(s.heightBits)+1
 	if s.screenContentTools, s.integerMVs = perFrame, perFrame; s.still {
@@ -126,8 +128,11 @@ func (s *sequence) readTiming(r *reader) (delayBits int) {
 
 func (s *sequence) readOperatingPoints(r *reader, delayBits int) {
 	displayDelays := r.flag()
-	for range r.bits(5) + 1 {
+	for point := range r.bits(5) + 1 {
 		layers := r.bits(12)
+		if point == 0 {
+			s.levelAt = r.at
+		}
 		if r.bits(5) > highestLevelWithoutTier {
 			r.bits(1)
 		}
@@ -140,6 +145,30 @@ func (s *sequence) readOperatingPoints(r *reader, delayBits int) {
 			r.bits(4)
 		}
 	}
+}
+
+// WithoutTiming returns a result of SequenceHeader with only its first operating point, and no decoder model. It keeps its length.
+// That is for libraries which cannot read those fields, and never for a decoder.
+func WithoutTiming(header []byte) []byte {
+	const profileBits, levelBits, zeroedBits = 5, 5, 1 + 1 + 5 + 12
+	body := header[min(1, len(header)):]
+	s, err := readSequence(body)
+	if err != nil || s.still {
+		return header
+	}
+	plain, at := append(make([]byte, 0, len(header)), header[0])[:len(header)], 8
+	keep := func(from, to int) {
+		for ; from < to; from, at = from+1, at+1 {
+			plain[at/8] |= body[from/8] << (from % 8) & 0x80 >> (at % 8)
+		}
+	}
+	keep(0, profileBits)
+	at += zeroedBits
+	if keep(s.levelAt, s.levelAt+levelBits); (&reader{data: body, at: s.levelAt}).bits(levelBits) > highestLevelWithoutTier {
+		keep(s.levelAt+levelBits, s.levelAt+levelBits+1)
+	}
+	keep(s.sizesAt, 8*len(body))
+	return plain
 }
 
 // picture is a frame header.

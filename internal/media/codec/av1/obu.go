@@ -135,3 +135,26 @@ func SEI(unit []byte) iter.Seq2[int, []byte] {
 		}
 	}
 }
+
+// IsKey reports whether a decoder can start at a temporal unit.
+func IsKey(unit []byte) bool {
+	obus, _ := split(unit)
+	return isKey(obus)
+}
+
+// SequenceHeader returns a copy of that OBU of a temporal unit, without its size, or nil.
+func SequenceHeader(unit []byte) []byte {
+	obus, _ := split(unit)
+	for _, o := range obus {
+		if o.kind() == typeSequenceHeader {
+			return append([]byte{typeSequenceHeader << 3}, o.body...)
+		}
+	}
+	return nil
+}
+
+// Sample returns a frame as MP4 stores it, which is without a delimiter.
+func Sample(payloads [][]byte) ([]byte, error) {
+	obus, err := gather(payloads)
+	return appendSized(nil, obus...), err
+}

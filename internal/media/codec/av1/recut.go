@@ -12,9 +12,13 @@ import (
 
 var (
 	errNoSequence = errors.New("av1: a frame comes before its sequence header, or that has changed without a keyframe")
-	errProfile    = errors.New("av1: only the Main profile is carried")
-	errSpatial    = errors.New("av1: spatial layers are not carried; send simulcast instead")
 	errIncomplete = errors.New("av1: a temporal unit lacks a picture's tiles, or does not show exactly one picture")
+)
+
+// These come of an encoder's settings, so no later keyframe mends them.
+var (
+	ErrProfile = errors.New("av1: only the Main profile is carried")
+	ErrSpatial = errors.New("av1: spatial layers are not carried; send simulcast instead")
 )
 
 // Recutter implements codec.Recutter.
@@ -54,7 +58,7 @@ func (r *Recutter) takeSequence(obus []obu, key bool) (_ []obu, err error) {
 	}
 	header := obus[at]
 	if r.sequence, err = readSequence(header.body); err == nil && r.sequence.profile != 0 {
-		err = errProfile
+		err = ErrProfile
 	}
 	r.header = bytes.Clone(header.body)
 	return slices.Insert(slices.DeleteFunc(obus, isHeader), 0, header), err
@@ -68,7 +72,7 @@ func (r *Recutter) mark(frame *media.Frame, obus []obu) error {
 	for i, o := range obus {
 		temporal, spatial := o.layers()
 		if spatial > 0 {
-			return errSpatial
+			return ErrSpatial
 		}
 		if !hasFrameHeader(o) {
 			plain = plain && o.kind() == typeTileGroup

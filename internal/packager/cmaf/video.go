@@ -1,0 +1,134 @@
+package cmaf
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	av1parser "github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
+
+	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec"
+	"spillway.example/spillway/internal/media/codec/av1"
+)
+
+var errNoParameterSets = errors.New("a keyframe lacks its parameter sets")
+
+// videoFormat is how MP4 stores one video codec.
+type videoFormat struct {
+	// tag goes into the names of its initialisation sections, so that a playlist shows the codec.
+	tag string
+	// store returns the data of a frame's sample.
+	store func(payloads [][]byte) ([]byte, error)
+	// configure returns what the data of a keyframe says of its track, or nil.
+	configure func(data []byte) codecs.Codec
+}
+
+var videoFormats = map[media.Codec]videoFormat{
+	media.H264: {"", storeUnits(media.H264), configureH264},
+	media.AV1:  {"av1-", av1.Sample, configureAV1},
+}
+
+// Carries reports whether Picture takes frames of a codec.
+func Carries(c media.Codec) bool { return videoFormats[c].store != nil }
+
+// Picture converts a frame. A keyframe keeps its parameter sets, so the size of the picture can change inside a segment.
+func Picture(frame *media.Frame) (sample Sample, err error) {
+	format := videoFormats[frame.Codec]
+	sample = Sample{Position: frame.Position, Length: LastPictureLength}
+	if sample.Data, err = format.store(frame.Payloads); err != nil || !frame.Key {
+		return sample, err
+	}
+	config := format.configure(sample.Data)
+	if config == nil {
+		return Sample{}, errNoParameterSets
+	}
+	sample.Init, err = newInit(config)
+	return sample, err
+}
+
+// initOfStored returns that of a keyframe of any codec, or nil.
+func initOfStored(data []byte) *Init {
+	for c := range media.CodecLimit {
+		if Carries(c) {
+			if init, err := newInit(videoFormats[c].configure(data)); err == nil {
+				return init
+			}
+		}
+	}
+	return nil
+}
+
+// storeUnits returns a function that puts a length before each NAL unit.
+func storeUnits(c media.Codec) func([][]byte) ([]byte, error) {
+	return func(payloads [][]byte) ([]byte, error) {
+		picture, err := codec.FormatOf(c).Unpack(nil, payloads)
+		if err != nil {
+			return nil, err
+		}
+		return h264.AVCC(slices.Collect(feed.Units(picture))).Marshal()
+	}
+}
+
+// lastUnit returns a copy of the last NAL unit in a sample whose first byte has a type, or nil.
+func lastUnit(data []byte, mask, kind byte) (found []byte) {
+	const lengthBytes = 4
+	for len(data) > lengthBytes {
+		end := lengthBytes + int64(binary.BigEndian.Uint32(data))
+		if end > int64(len(data)) {
+			return nil
+		}
+		if data[lengthBytes]&mask == kind {
+			found = data[lengthBytes:end]
+		}
+		data = data[end:]
+	}
+	return slices.Clone(found)
+}
+
+func configureH264(data []byte) codecs.Codec {
+	const mask = 0x1f
+	config := &codecs.H264{SPS: lastUnit(data, mask, byte(h264.NALUTypeSPS)), PPS: lastUnit(data, mask, byte(h264.NALUTypePPS))}
+	if len(config.SPS) == 0 || len(config.PPS) == 0 {
+		return nil
+	}
+	return config
+}
+
+func configureAV1(data []byte) codecs.Codec {
+	if header := av1.SequenceHeader(data); header != nil {
+		return &codecs.AV1{SequenceHeader: header}
+	}
+	return nil
+}
+
+func (i *Init) describeH264(config *codecs.H264) error {
+	var sps h264.SPS
+	if err := sps.Unmarshal(config.SPS); err != nil {
+		return fmt.Errorf("reading the SPS: %w", err)
+	}
+	i.Video, i.Codec, i.Width, i.Height = media.H264, fmt.Sprintf("avc1.%x", config.SPS[1:4]), sps.Width(), sps.Height()
+	return nil
+}
+
+// describeAV1 follows section 5 of AV1's binding to MP4.
+func (i *Init) describeAV1(config *codecs.AV1) error {
+	var header av1parser.SequenceHeader
+	if err := header.Unmarshal(av1.WithoutTiming(config.SequenceHeader)); err != nil {
+		return fmt.Errorf("reading the sequence header: %w", err)
+	}
+	i.Video, i.Width, i.Height = media.AV1, header.Width(), header.Height()
+	i.Codec = fmt.Sprintf("av01.%d.%02d%s.%02d", header.SeqProfile, header.SeqLevelIdx[0], tier(header.SeqTier[0], "M"), header.ColorConfig.BitDepth)
+	return nil
+}
+
+func tier(high bool, main string) string {
+	if high {
+		return "H"
+	}
+	return main
+}
