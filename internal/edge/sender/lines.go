@@ -46,7 +46,9 @@ func (tx *Sender) addLine(came mono.Time, wanted signal.Subscription, offered *o
 		frames: cache.NewCursor(came, &tx.shared.Source.Store, id, after), video: egress.NewVideoTrack(line),
 	})
 	s := &tx.streams[i]
-	s.frames.SetDecoder(DecoderOf(offered, video))
+	decoder := DecoderOf(offered, video)
+	decoder.Portable = !decoder.Switches && tx.shared.OlderNodes != nil && tx.shared.OlderNodes()
+	s.frames.SetDecoder(decoder)
 	s.frames.Recall(wanted.Seen, wanted.Heard)
 	if s.suspend(wanted.Paused, false); audio < len(offered.Audio) {
 		s.sound = &sound{frames: cache.NewAudioCursor(&s.frames), track: egress.NewAudioTrack(offered.Audio[audio], tx.browser || offered.Firefox)}
