@@ -32,3 +32,9 @@ Half of its small players are 640 pixels wide. With all of them at 240, the laye
 
 The viewers already take each datagram's time from the kernel, and run their timers in order with those times. A late worker therefore makes no false gap.
 It does send feedback, checks and offers late, which the server cannot tell from a bad client. So the limit of 300 ms on the lab's lag stays.
+
+## Void runs under overload
+
+Two edges shared one core under 2,600 viewers of the mix, and the lab had three cores, of which it used 1.6. It lagged by 457 ms in one run and 220 ms in the next, both at 48 s.
+A trace of the second showed a collection of 249 ms at that moment. `run` had set memory aside only for the joins, although refused viewers go on making offers.
+It now sets aside 8 kB a second for each viewer too, for up to 90 s, and waits until the kernel has backed that. The same run then had no collection, and lagged by 79 ms.

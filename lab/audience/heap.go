@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"runtime"
 	"time"
 
 	"spillway.example/spillway/internal/base/hugepages"
@@ -11,11 +12,12 @@ const (
 	// lag. The collector runs when the heap has doubled, so an untouched ballast puts it off until all have joined.
 	joinGarbage   = 200 << 10
 	heapPerViewer = 400 << 10 // with the collector's room
-	maxBallast    = 2 << 30
+	// The ballast may be ballastPerCore for each core, or leastBallastLimit on a small machine.
+	ballastPerCore, leastBallastLimit = 256 << 20, 2 << 30
 	// tlsGarbage times as much is left over HTTPS, where a viewer at a flooded door begins several handshakes.
 	tlsGarbage = 3
-	// A viewer of the Tidewater mix then leaves under watchGarbage bytes a second.
-	watchGarbage = 4 << 10
+	// A viewer of the Tidewater mix then leaves under watchGarbage bytes a second, and so does one that a full fleet keeps refusing.
+	watchGarbage = 8 << 10
 )
 
 // Heap is the memory that one audience will need.
@@ -25,9 +27,9 @@ type Heap struct {
 }
 
 // PrepareHeap sets memory aside for so many viewers, and has the kernel back it meanwhile.
-// The first collection is put off until they have joined and watched for the given time, as far as maxBallast allows.
+// The first collection is put off until they have joined and watched for the given time, as far as the machine allows.
 func PrepareHeap(viewers int, https bool, watching time.Duration) *Heap {
-	ballast := min(viewers*(joinGarbage+watchGarbage*int(watching.Seconds())), maxBallast)
+	ballast := min(viewers*(joinGarbage+watchGarbage*int(watching.Seconds())), max(ballastPerCore*runtime.NumCPU(), leastBallastLimit))
 	if https {
 		ballast *= tlsGarbage
 	}

@@ -28,6 +28,8 @@ const (
 	lead = 3 * time.Second
 	// linger keeps senders going until the last viewer has left, on whichever machine.
 	linger = 2 * time.Second
+	// longestUncollected is how much of a whole run the audience may get through without collecting its garbage.
+	longestUncollected = 90 * time.Second
 	// broadcast is the name under which a whole run publishes.
 	broadcast = "lab"
 )
@@ -77,11 +79,14 @@ func Whole(ctx context.Context, s *scenario.Scenario, local Local) (*record.Reco
 	}
 	defer fleet.close()
 
+	shards := make([]*record.Record, max(s.AudienceProcesses, 1))
+	heap := audience.PrepareHeap(s.Viewers/len(shards), s.Fleet.HTTPS, min(s.Duration, longestUncollected))
+	heap.Wait()
+
 	p := &play{scenario: s, start: time.Now().Add(leadFor(s)), whole: true, fleet: fleet, own: local.own, load: local.load, progress: local.Progress}
 	publishing := Server{Doors: fleet.doors(scenario.AnyRole), Broadcast: broadcast, Token: fleet.PublishToken}
 	watching := Server{Doors: fleet.doors(s.Fleet.ViewersAsk()), Broadcast: broadcast, Token: fleet.ViewToken, roots: fleet.roots}
-	shards := make([]*record.Record, max(s.AudienceProcesses, 1))
-	if err := p.open(ctx, publishing, watching, Shard{Count: len(shards)}); err != nil {
+	if err := p.open(ctx, publishing, watching, Shard{Count: len(shards), heap: heap}); err != nil {
 		return nil, err
 	}
 	all, ctx := errgroup.WithContext(ctx)
