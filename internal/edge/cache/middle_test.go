@@ -84,6 +84,13 @@ func TestAnEncoderThatBreaksItsPatternCostsTimeAndNoWrongPicture(t *testing.T) {
 		s := newShow(t, &layerPlan{period: 100, levels: &levelPlan{strays: rare, keeps: rare}})
 		s.run(1)
 		w := s.join(nil)
+		tick := func(frames int) { // as a sender does. An heir sends nothing until Continue has found its place
+			for range frames {
+				w.Continue(s.now, Recent{})
+				w.SkipStale(s.now, func(int) time.Duration { return 0 })
+				s.run(1, w)
+			}
+		}
 		for range 60 {
 			if random.IntN(3) == 0 {
 				s.now = s.now.Add(time.Millisecond)
@@ -95,14 +102,10 @@ func TestAnEncoderThatBreaksItsPatternCostsTimeAndNoWrongPicture(t *testing.T) {
 				w.Follow()
 			}
 			w.Thin(Thinning(random.IntN(3)))
-			for range 1 + random.IntN(20) {
-				w.Continue(s.now, Recent{})
-				w.SkipStale(s.now, func(int) time.Duration { return 0 })
-				s.run(1, w)
-			}
+			tick(1 + random.IntN(20))
 		}
 		w.Thin(KeepAll)
-		s.run(300, w)
+		tick(300)
 		w.requireLive(0)
 	}
 }
