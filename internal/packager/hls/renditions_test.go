@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/url"
@@ -74,9 +75,11 @@ func TestLiveAudioThatHasStoppedIsContinued(t *testing.T) {
 }
 
 func TestAShortBreakBetweenSendersLeavesNoHoleInAPlayersBuffer(t *testing.T) {
-	for _, times := range [][2]float64{{9.8, 12.2}, {9.8, 10.1}, {8.3, 9.5}, {9.1, 13.9}} {
+	breaks, crossed := [][2]float64{{9.8, 12.2}, {9.8, 10.1}, {8.3, 9.5}, {9.1, 13.9}}, map[[3]any]bool{}
+	for i, times := range slices.Repeat(breaks, 2) {
 		p := newPackager("")
-		p.addAll(slices.Concat(sent(1, 2*time.Second, 0, times[0]), sent(2, 2*time.Second, times[1], times[1]+3)))
+		since := []float64{0.7, 3}[i/len(breaks)] // the old sender's parts are listed only for a while, and the new one's first segment only later
+		p.addAll(slices.Concat(sent(1, 2*time.Second, 0, times[0]), sent(2, 2*time.Second, times[1], times[1]+since)))
 		for r, clock := range map[Rendition]float64{0: 90_000, Opus: 48_000} {
 			playlist := p.Playlist(mono.Start, r, p.Lineage(r), 0)
 			playlist.BridgeBreaks(r)
@@ -89,8 +92,8 @@ func TestAShortBreakBetweenSendersLeavesNoHoleInAPlayersBuffer(t *testing.T) {
 					bySegments = append(bySegments, segment.URI)
 				}
 			}
-			for _, addresses := range [][]string{byParts, bySegments} {
-				var end uint64
+			for way, addresses := range [][]string{byParts, bySegments} {
+				var begin, end uint64
 				for _, address := range addresses {
 					u := testkit.Must(url.Parse(address))
 					var fragments fmp4.Parts
@@ -102,14 +105,21 @@ func TestAShortBreakBetweenSendersLeavesNoHoleInAPlayersBuffer(t *testing.T) {
 						if off := float64(int64(track.BaseTime-end)) / clock; end != 0 && math.Abs(off) > 0.011 {
 							t.Errorf("with a break at %v, %s begins %.3f s after what came before", times, address, off)
 						}
-						end = track.BaseTime
+						begin, end = cmp.Or(begin, track.BaseTime), track.BaseTime
 						for _, sample := range track.Samples {
 							end += uint64(sample.Duration)
 						}
 					}
 				}
+				zero := float64(noon / media.Second)
+				if float64(begin)/clock-zero < times[0] && float64(end)/clock-zero > times[1] {
+					crossed[[3]any{times, r, way}] = true
+				}
 			}
 		}
+	}
+	if want := len(breaks)*2*2 - 1; len(crossed) < want { // the audio lists no part from before the longest break
+		t.Errorf("%d of %d lists of files led across their break: %v", len(crossed), want, crossed)
 	}
 }
 
