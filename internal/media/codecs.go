@@ -5,6 +5,9 @@ import (
 	"strings"
 )
 
+// Newer reports whether the codec came after release 0.7.1.
+func (c Codec) Newer() bool { return c > Opus }
+
 // Codecs is a set of codecs. Bit n stands for Codec n.
 type Codecs uint8
 

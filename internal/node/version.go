@@ -24,6 +24,5 @@ func (n *Node) ProtocolInUse() protocol.Version { return n.protocol.Stamp().Vers
 
 // hasOlderNodes reports whether some live member knows only one ladder of a stream.
 func (n *Node) hasOlderNodes() bool {
-	const severalLadders protocol.Version = 6
-	return n.protocol.Common().Newest < severalLadders
+	return n.protocol.Common().Newest < protocol.SeveralCodecs
 }

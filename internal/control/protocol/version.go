@@ -67,3 +67,6 @@ type Stamp struct {
 	Version Version // in which the message is written
 	Sender  Range
 }
+
+// SeveralCodecs is the first version whose nodes know AV1, and more than one ladder of a stream.
+const SeveralCodecs Version = 6

@@ -169,3 +169,23 @@ func TestBesideOlderEdgesAViewerThatCannotSwitchBeginsOnTheFirstLadder(t *testin
 		}
 	}
 }
+
+// An edge of release 0.7.1 would take up the frames before Last for repairs, and index an array of four with their codec.
+func TestOnlyANewerHeirGoesOnBehindAFrameOfAV1(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 1000, codec: media.AV1})
+	w := s.joinWith(Decoder{Codecs: media.CodecsOf(media.AV1)})
+	for range 2 {
+		w.follow(20, 0)
+		for range 2 { // the second time, it is handed on before its heir has sent anything
+			place, decoder := w.Place(nil), w.Decoder()
+			if place.Last != nil {
+				t.Fatalf("release 0.7.1 is told of the frame %+v", *place.Last)
+			}
+			w.Cursor = new(MigratedCursor(s.now, &s.Store, game, place, true))
+			w.SetDecoder(decoder)
+		}
+	}
+	if w.follow(20, 0); len(w.frames) != 60 {
+		t.Errorf("the viewer got %d of 60 frames", len(w.frames))
+	}
+}

@@ -27,6 +27,8 @@ type Place struct {
 	Codec media.Codec
 	// Lacks is set if the viewer has gone without a middle frame since then. Last is nil in that case, so that release 0.7.1 waits for a keyframe.
 	Lacks *Lack `codec:",omitempty"`
+	// Newer takes the place of Last for a frame in a codec that release 0.7.1 lacks. An edge of that release would crash as it repaired one.
+	Newer *FrameID `codec:",omitempty"`
 }
 
 // Lack is the last video frame of a viewer who lacks middle frames of its group.
@@ -36,7 +38,7 @@ type Lack struct {
 }
 
 // ForgetLast is for a viewer who may not have all of its last frame.
-func (p *Place) ForgetLast() { p.Last, p.Lacks = nil, nil }
+func (p *Place) ForgetLast() { p.Last, p.Lacks, p.Newer = nil, nil, nil }
 
 // FrameID names a video frame within its publication, at every edge.
 type FrameID struct {
@@ -106,13 +108,17 @@ func (c *Cursor) Place(audio *AudioCursor) Place {
 	if c.begun {
 		place.Seen = media.Sighting{Name: c.name, Timestamp: uint32(c.stamp + c.shift)}
 	} else if c.lastSent != nil { // it is handed on before this edge has sent any video
-		place.Name, place.Seen, place.Heard, place.Last, place.Lacks = c.migrated.Name, c.migrated.Seen, c.migrated.Heard, c.migrated.Last, c.migrated.Lacks
+		place.Name, place.Seen, place.Heard = c.migrated.Name, c.migrated.Seen, c.migrated.Heard
+		place.Last, place.Lacks, place.Newer = c.migrated.Last, c.migrated.Lacks, c.migrated.Newer
 	}
 	if c.track != nil && !c.skipping {
-		if last := (FrameID{c.track.slot, uint32(c.position)}); c.lacked == 0 {
-			place.Last = &last
-		} else {
+		switch last := (FrameID{c.track.slot, uint32(c.position)}); {
+		case c.lacked != 0:
 			place.Lacks = &Lack{last, max(c.taken-c.lacked, 0)}
+		case c.codec.Newer():
+			place.Newer = &last
+		default:
+			place.Last = &last
 		}
 	}
 	if audio != nil && audio.position != beginning {
@@ -137,7 +143,7 @@ func MigratedCursor(stoppedAt mono.Time, store *Store, id media.StreamID, place 
 	c := NewCursor(stoppedAt, store, id, place.After)
 	unknown := media.Sighting{Name: media.UnknownPublication}
 	c.Recall(cmp.Or(place.Seen, unknown), cmp.Or(place.Heard, unknown))
-	if c.migrated, c.lastSent, c.codec = &place, place.Last, place.Codec; place.Lacks != nil {
+	if c.migrated, c.lastSent, c.codec = &place, cmp.Or(place.Last, place.Newer), place.Codec; place.Lacks != nil {
 		c.lastSent = &place.Lacks.Last
 	}
 	return c

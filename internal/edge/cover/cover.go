@@ -127,7 +127,7 @@ func (c *Cover) Init(shared *Shared, session Session, tx *sender.Sender, request
 func (c *Cover) Admit(request signal.WatchRequest, offered *offer.Viewer) {
 	c.backups.Init(c.shared.Backups.Owner())
 	if c.shared.Backups != nil && (offered.WantsNames || !offered.Overlaps) {
-		d := &backup.Viewing{Request: request, Offer: *offered}
+		d := &backup.Viewing{Request: request, Offer: *offered, NeedsNewer: c.sender.NeedsNewerEdge()}
 		d.Request.Offer, d.Request.Replaces, d.Offer.Remote.Turns = "", "", nil
 		c.viewing, c.awaitsKeys = d, request.Moved
 	}

@@ -42,7 +42,7 @@ type Line struct {
 
 func newLine(formats []Format) (l Line) {
 	for _, format := range formats {
-		if format.Codec > media.Opus {
+		if format.Codec.Newer() {
 			l.Newer = append(l.Newer, format)
 		} else {
 			l.Formats = append(l.Formats, format)

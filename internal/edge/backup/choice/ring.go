@@ -76,7 +76,7 @@ func untried(p *peer.Peer) bool { return p.Health == peer.Untried }
 
 // Wish implements Policy.
 func (c *Ring) Wish(viewing *message.Viewing) Wish {
-	return Wish{Homes: c.Homes.Groups(viewing.Request), Stock: !viewing.Offer.Overlaps}
+	return Wish{Homes: c.Homes.Groups(viewing.Request), Stock: !viewing.Offer.Overlaps, Newer: viewing.NeedsNewer}
 }
 
 // backupRank prefers another machine, and then the edge's own zone.
@@ -143,7 +143,7 @@ func (c *Ring) draw(now mono.Time, wish Wish, edges []*peer.Peer, first *peer.Pe
 			continue
 		}
 		besideFirst := first != nil && p.Member.Machine == first.Member.Machine
-		r := rank(!p.Condition.Serving, p.Member.Machine == c.Self.Machine, p.Condition.Room <= 0, p.Abroad, p.RoundTrip > budget.MaxRoundTrip, besideFirst)
+		r := rank(wish.Newer && !p.Extends, !p.Condition.Serving, p.Member.Machine == c.Self.Machine, p.Condition.Room <= 0, p.Abroad, p.RoundTrip > budget.MaxRoundTrip, besideFirst)
 		weight := p.Condition.Room
 		if len(wish.Homes) > 0 {
 			weight = c.spareRoom(p)

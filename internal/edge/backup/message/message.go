@@ -117,6 +117,8 @@ const NeverAsks = time.Hour
 type Viewing struct {
 	Request signal.WatchRequest // without the offer's text
 	Offer   offer.Viewer
+	// NeedsNewer says that an edge of release 0.7.1 has no codec for one of the streams, and would end the session.
+	NeedsNewer bool `codec:"-"`
 }
 
 // HoldID names one lease.Hold of a backup's process.
