@@ -82,6 +82,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Firefox can acknowledge a keyframe and throw it away](firefox-false-start.md)
 - [The address of a reply, and packets too large for the way out](source-address-and-mtu.md)
 - [Repairing lost audio](audio-repair.md)
+- [A session has lines, and its edge says what is live](lines.md)
 - [Choosing each viewer's playout delay](playout-delay.md)
 - [Slow, lossy links with deep queues](mobile-links.md)
 - [Thin links on an edge whose ticks run late](late-ticks.md)

@@ -29,7 +29,7 @@ async function outliveOwnDoors(t, way) {
 
   for (const [index, fault] of FAULTS.entries()) {
     const edge = cluster.node(`edge-${index + 1}`);
-    await join(call, STREAMS, { server: edge.http, edge: edge.name, token: cluster.token, streams: STREAMS, muted: true });
+    await join(call, STREAMS, { server: edge.http, edge: edge.name, token: cluster.token, streams: STREAMS, muted: true, adaptive: false }); // or its video would stop
     await until('the tab to be hidden', async () => (await call('status')).hidden);
     assert.equal((await call('status')).edge, edge.name);
     await survive(t, cluster, call, STREAMS, fault, way);

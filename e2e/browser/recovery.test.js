@@ -151,13 +151,16 @@ test('a listener keeps its sound while the session for a new stream is slow to c
   await studio.getByLabel('Source').selectOption('microphone');
   await goLive(studio).click();
   await studio.getByText('Live on').waitFor();
-  const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
+  const page = await openPage(t, 'about:blank');
+  const answersLack = (/** @type {RegExp} */ lines, /** @type {number | undefined} */ times) => page.route('**/whep/**', async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, body: (await response.text()).replaceAll(lines, '') });
+  }, { times });
+  await answersLack(/a=spillway-lines.*\r\n/g, undefined); // so a new stream takes a second session, as at an older edge
+  await page.goto(`${cluster.door}/watch/cup#token=${cluster.token}`);
   await sounds(page);
   await page.evaluate('window.first = player.viewer.session');
-  await page.route('**/whep/**', async (route) => {
-    const response = await route.fetch();
-    await route.fulfill({ response, body: (await response.text()).replaceAll(/a=candidate:.*\r\n/g, '') });
-  }, { times: 1 });
+  await answersLack(/a=candidate:.*\r\n/g, 1);
   await cluster.send([{ stream: 'game' }]);
   await until('a second session', () => page.evaluate('player.viewer.session !== first'));
   assert.equal(await page.evaluate('first.connection.closed && !player.viewer.session.connection.heard'), false);

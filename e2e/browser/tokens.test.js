@@ -43,5 +43,7 @@ test('a viewer whose token has expired finds new streams, and one of them takes 
   // Without its ticket the token is what it will be once the ticket's hours of grace are over.
   await page.route('**/streams/cup?*', (route) => route.continue({ url: `${cluster.door}/streams/cup` }));
   await camera.stop();
+  await says(page, 'Not live');
+  await page.evaluate('player.viewer.session.close()'); // only a page without a session asks a door
   await says(page, 'This link has expired');
 });

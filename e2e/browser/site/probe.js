@@ -2,6 +2,7 @@
 import { drawNumber, fingerprint, readNumber } from './barcode.js';
 
 export * from './stopwatch.js';
+export * from './surroundings.js';
 
 /** @import { ViewerOptions, Quality, Player } from '../../../web/assets/player/index.js' */
 
@@ -102,6 +103,8 @@ export function status() {
     behindLive, badge: document.querySelector('.spillway-state')?.textContent,
     protocol: stats.find((entry) => entry.id === pair?.remoteCandidateId)?.protocol,
     heights: [...document.querySelectorAll('video')].map((video) => video.videoHeight),
+    streams: player.viewer.streams, states: player.viewer.pictures.map((picture) => picture.state(performance.now())),
+    audio: stats.filter((entry) => entry.type === 'inbound-rtp' && entry.kind === 'audio'),
     video: stats.filter((entry) => entry.type === 'inbound-rtp' && entry.kind === 'video'),
   };
 }
@@ -111,28 +114,15 @@ export function setQuality(quality) {
   player.viewer.quality = quality;
 }
 
-/** Puts another tab in front of this one. */
-export function hide() {
-  open('about:blank');
-}
-
-/** Acts as a browser without WebRTC. */
-export function removeWebRTC() {
-  Reflect.deleteProperty(window, 'RTCPeerConnection');
+/** @param {string[]} streams */
+export function setStreams(streams) {
+  player.viewer.streams = streams;
 }
 
 /** Acts as a browser that plays HLS only by itself. The pixels of such a video can be read only with CORS. */
 export function removeMediaSource() {
   for (const name of ['MediaSource', 'ManagedMediaSource']) Reflect.deleteProperty(window, name);
   for (const { video } of player.viewer.pictures) video.crossOrigin = 'anonymous';
-}
-
-/**
- * Returns the addresses that the page has fetched, and that hold a text.
- * @param {string} text
- */
-export function fetched(text) {
-  return performance.getEntriesByType('resource').map(({ name }) => name).filter((name) => name.includes(text));
 }
 
 /**
@@ -209,6 +199,14 @@ export function takenFingerprints() {
   return fingerprints;
 }
 
+/** @type {Record<string, import('../../../web/assets/publish/publisher.js').Publisher>} */
+const publishers = {};
+
+/** @param {string} stream */
+export function unpublish(stream) {
+  publishers[stream].close();
+}
+
 /**
  * Publishes numbered pictures as VP8, which the lab's senders do not make.
  * @param {string} stream
@@ -221,7 +219,7 @@ export async function publishNumbers(stream, token, codec = 'VP8') {
   let number = 0;
   setInterval(() => drawNumber(context, ++number), 1000 / 30);
   const { Doors } = await import(`${server}/assets/common/doors.js`);
-  new Publisher({ doors: new Doors(server, token), broadcast: 'cup', stream, media: context.canvas.captureStream(), codec, simulcast: false });
+  publishers[stream] = new Publisher({ doors: new Doors(server, token), broadcast: 'cup', stream, media: context.canvas.captureStream(), codec, simulcast: false });
 }
 
 /** @type {string[]} */

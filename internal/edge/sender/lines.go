@@ -27,16 +27,19 @@ type lines struct {
 	offer     *offer.Viewer // what lines are made from; nil unless it may add any
 }
 
-// addLine binds the next line to a stream. A line beyond those of the offer is like the last of its kind, if each offered stream had one.
+// like returns which of the offer's lines of one kind a line is made from, if it has that one.
+// A line beyond them is like the last, provided that each offered stream had one.
+func (l *lines) like(offered []offer.Line, line int) int {
+	if len(offered) < l.offered {
+		return line
+	}
+	return min(line, len(offered)-1)
+}
+
+// addLine binds the next line to a stream.
 func (tx *Sender) addLine(came mono.Time, wanted signal.Subscription, offered *offer.Viewer) *stream {
 	i, id := len(tx.streams), media.StreamID{Broadcast: tx.lines.broadcast, Stream: wanted.Stream}
-	like := func(lines []offer.Line) int {
-		if len(lines) < tx.lines.offered {
-			return i
-		}
-		return min(i, len(lines)-1)
-	}
-	video, audio := like(offered.Video), like(offered.Audio)
+	video, audio := tx.lines.like(offered.Video, i), tx.lines.like(offered.Audio, i)
 	line, after := offer.Line{}, (*uint32)(nil)
 	if video < len(offered.Video) {
 		line, after = offered.Video[video], wanted.After
@@ -128,6 +131,12 @@ func (tx *Sender) check(choice signal.Choice) error {
 	}
 	if lines > len(tx.streams) && tx.lines.offer == nil {
 		return signal.Refuse(signal.Forbidden, "the session can take no other stream: that needs a=%s in its offer, a token for the whole broadcast, and nodes of release 0.8.0 or later", sdp.Lines)
+	}
+	for i := len(tx.streams); i < lines; i++ {
+		p := tx.shared.Source.Publication(media.StreamID{Broadcast: tx.lines.broadcast, Stream: choice.Streams[i]})
+		if decoder := DecoderOf(tx.lines.offer, tx.lines.like(tx.lines.offer.Video, i)); p != nil && p.Codecs() != 0 && p.Codecs()&decoder.Codecs == 0 {
+			return signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have", choice.Streams[i], p.Codecs())
+		}
 	}
 	for _, items := range []int{len(choice.Layer), len(choice.Height), len(choice.Mute), len(choice.Pause), len(choice.Drop), len(choice.After)} {
 		if items > 1 && items != lines {

@@ -105,6 +105,17 @@ export class Connection {
   }
 
   /**
+   * Applies transceivers that have been added since `start`, without a word to the server.
+   * @param {(sdp: string) => string} edit
+   * @param {(offer: string) => string} answer
+   */
+  async extend(edit, answer) {
+    const sdp = edit((await this.#unlessClosed(() => this.peer.createOffer())).sdp ?? '');
+    await this.#unlessClosed(() => this.peer.setLocalDescription({ type: 'offer', sdp }));
+    await this.#unlessClosed(() => this.peer.setRemoteDescription({ type: 'answer', sdp: answer(sdp) }));
+  }
+
+  /**
    * Waits until the handshake has finished or failed.
    * @param {() => boolean} wanted whether to go on waiting
    */

@@ -7,13 +7,20 @@ const LONGEST_MS = 4000;
 
 /** Buffers commentaries for as long as the main video. A browser does not keep one stream's audio in step with another's video. */
 export class CommentaryDelay {
-  #receivers;
+  /** @type {{jitterBufferTarget: number | null}[]} */
+  #receivers = [];
+  #delayMs = FIRST_DELAY_MS;
   #counted = { jitterBufferDelay: 0, jitterBufferEmittedCount: 0 };
 
   /** @param {{jitterBufferTarget: number | null}[]} receivers of the commentaries' audio */
   constructor(receivers) {
-    this.#receivers = receivers;
-    this.#set(FIRST_DELAY_MS);
+    for (const receiver of receivers) this.add(receiver);
+  }
+
+  /** @param {{jitterBufferTarget: number | null}} receiver of another */
+  add(receiver) {
+    this.#receivers.push(receiver);
+    this.#set(this.#delayMs);
   }
 
   /**
@@ -30,6 +37,7 @@ export class CommentaryDelay {
 
   /** @param {number} ms */
   #set(ms) {
+    this.#delayMs = ms;
     for (const receiver of this.#receivers) receiver.jitterBufferTarget = Math.min(Math.max(Math.round(ms), 0), LONGEST_MS);
   }
 }

@@ -1,13 +1,16 @@
 import { LONGEST_MS } from '../common/backoff.js';
 import { Refusal } from '../common/refusal.js';
+import { listOf, textOf } from './bulletin.js';
 import { Lists } from './lists.js';
 
 /** @import { Doors } from '../common/doors.js' */
+/** @import { Bulletin, List } from './bulletin.js' */
 /** @import { Commentary } from './languages.js' */
 
+const NAME = /^\w[\w.-]{0,63}$/;
 // The most streams that an edge puts in one session.
 const MAX_STREAMS = 8;
-// Between one and two times this passes between looks, so that an audience does not look together.
+// Between one and two times this passes between looks, so that an audience does not look together. It also spreads the requests for a new stream.
 const LOOK_MS = 4000;
 // The same while no picture moves. An audience that waits for the start looks as often.
 const STANDING_LOOK_MS = 1000;
@@ -26,6 +29,16 @@ export class Lineup {
   live = [];
   /** The base URLs at which the fleet serves HLS. @type {string[]} */
   hlsServers = [];
+  /** The only stream that the token allows, or null if it allows all. It is undefined until a door has said. @type {string | null | undefined} */
+  only;
+  /** The latest list, as a bulletin has it. @type {string | undefined} */
+  #text;
+  /** Whether that is a door's, of which no bulletin has been told. */
+  #fresh = false;
+  /** The one that is being listened to. @type {Bulletin | undefined} */
+  #bulletin;
+  /** When the new streams that it has named are added. */
+  #growAt = Infinity;
   /** How long the last look's door wants before the next, and over how long it wants a waiting crowd to come in. */
   #againMs = 0;
   #spreadMs = 0;
@@ -54,6 +67,44 @@ export class Lineup {
     this.#lists = new Lists(doors, broadcast);
     this.#fixed = names.length > 0;
     this.names = this.#named = [...new Set(names)];
+  }
+
+  /** @param {string[]} names to watch from now on; with none, whichever are live */
+  choose(names) {
+    if (!Array.isArray(names) || !names.every((name) => typeof name === 'string' && NAME.test(name))) throw new TypeError('streams must be an array of names');
+    if (new Set(names).size > MAX_STREAMS) throw new RangeError(`at most ${MAX_STREAMS} streams can be watched at once`);
+    [this.#fixed, this.#named, this.commentaries] = [names.length > 0, [...new Set(names)], []];
+    if (this.#fixed) this.#keepNamed();
+    else if (this.#text !== undefined) this.#take(performance.now(), listOf(this.#text));
+  }
+
+  /**
+   * Whether a stream is not known to have ended.
+   * @param {string} name
+   */
+  mayBeLive(name) {
+    return this.#text === undefined || this.live.includes(name);
+  }
+
+  /**
+   * Takes an edge's word on the live streams, in place of looks. Call it regularly.
+   * @param {number} now ms
+   * @param {{bulletin?: Bulletin, open: boolean}} [session] one that is alive
+   */
+  hear(now, session) {
+    const fits = this.only === undefined || session?.open === !this.only; // its list is for the token that it was granted on
+    const bulletin = fits ? session?.bulletin : undefined;
+    if (this.#text !== undefined && (this.#fresh || bulletin !== this.#bulletin)) bulletin?.assume(this.#text);
+    [this.#bulletin, this.#fresh] = [bulletin, false];
+    if (bulletin?.text === undefined || !bulletin.informs(now)) return;
+    const grows = now >= this.#growAt;
+    if (bulletin.text !== this.#text || grows) {
+      const list = listOf((this.#text = bulletin.text));
+      const within = this.#standingSince <= now ? 2 * STANDING_LOOK_MS : LOOK_MS;
+      this.#growAt = grows ? Infinity : this.#growAt < Infinity ? this.#growAt : now + within * Math.random();
+      this.#take(now, { ...list, streams: list.streams.filter((name) => grows || this.#fixed || this.names.includes(name)) });
+    }
+    this.offAir = !this.names.some((name) => this.live.includes(name));
   }
 
   /** The names that are not commentaries. */
@@ -92,6 +143,7 @@ export class Lineup {
   /** @param {number} now ms */
   due(now) {
     if (this.#againMs > 0 && now < this.#lookedAt + this.#againMs) return false;
+    if (this.#bulletin?.informs(now) && this.#namesToken === this.#tokens) return false;
     if (!this.denial && now >= Math.max(this.#standingSince, this.#lookedAt) + this.#standingLookMs) return true;
     return (!this.#fixed || this.#namesToken !== this.#tokens) && now >= this.#nextLookAt;
   }
@@ -126,27 +178,44 @@ export class Lineup {
     }).finally(() => (this.#lookedAt = performance.now()));
     if (token !== this.#tokens) return this.look(now, ticket, waiting); // that list was for a token that has gone
     this.denial = undefined;
-    /** @type {{streams?: string[], commentaries?: Commentary[], hls?: string[], again_ms?: number, spread_ms?: number}} */
-    const { streams: live = [], commentaries = [], hls = [], again_ms: againMs = 0, spread_ms: spreadMs = 0 } = JSON.parse(reply.body);
-    [this.live, this.hlsServers, this.#againMs, this.#spreadMs] = [live, hls, againMs, spreadMs];
-    const only = reply.headers.get('Spillway-Only');
-    const allowed = (/** @type {string} */ name) => !only || name === only;
+    /** @type {Partial<List> & {hls?: string[], again_ms?: number, spread_ms?: number}} */
+    const { streams = [], commentaries = [], partial, hls = [], again_ms: againMs = 0, spread_ms: spreadMs = 0 } = JSON.parse(reply.body);
+    [this.hlsServers, this.#againMs, this.#spreadMs, this.only] = [hls, againMs, spreadMs, reply.headers.get('Spillway-Only') || null];
+    [this.#text, this.#fresh] = [textOf({ streams, commentaries, partial }), true];
+    if (this.#fixed && this.#namesToken !== token) this.#keepNamed();
+    this.#take(now, { streams, commentaries });
+    this.#namesToken = token;
+    return !this.offAir;
+  }
+
+  /** @param {string} name */
+  #allows(name) {
+    return !this.only || name === this.only;
+  }
+
+  #keepNamed() {
+    const allowed = this.#named.filter((name) => this.#allows(name));
+    this.barred = allowed.length === 0;
+    this.names = this.barred ? this.#named : allowed;
+  }
+
+  /**
+   * @param {number} now ms
+   * @param {List} list
+   */
+  #take(now, { streams: live, commentaries }) {
+    this.live = live;
     if (!this.#fixed) {
-      if (only) this.commentaries = []; // a token for one stream plays it as it is
-      const names = mergeStreams(this.names.filter(allowed), live, this.#liveAt);
+      if (this.only) this.commentaries = []; // a token for one stream plays it as it is
+      const names = mergeStreams(this.names.filter((name) => this.#allows(name)), live, this.#liveAt);
       for (const name of names) this.#order.add(name);
       this.names = [...this.#order].filter((name) => names.includes(name));
       this.barred = this.names.length === 0;
       this.commentaries = this.names.flatMap((name) => (this.#canTell(name, live) ? commentaries : this.commentaries)
         .filter(({ stream }) => stream === name).map((commentary) => ({ ...commentary, live: live.includes(name) })));
       this.#liveAt = new Map(this.names.map((name) => [name, live.includes(name) ? now : (this.#liveAt.get(name) ?? 0)]));
-    } else if (this.#namesToken !== token) {
-      this.barred = !this.#named.some(allowed);
-      this.names = this.barred ? this.#named : this.#named.filter(allowed);
     }
-    this.#namesToken = token;
     this.offAir = !this.names.some((name) => live.includes(name));
-    return !this.offAir;
   }
 
   /**

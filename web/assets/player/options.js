@@ -7,6 +7,7 @@
  * @property {string} [token] a view token, unless the fleet is public
  * @property {string[]} [streams] the main picture first; by default, whichever are live
  * @property {Quality} [quality] of the main picture; "auto" by default
+ * @property {boolean} [adaptive] true by default, which asks for no more video than can be seen. Turn it off if the pixels are used elsewhere, as in a canvas
  * @property {boolean} [muted] false by default, which plays sound if the browser allows it
  * @property {string} [language] of the commentary, such as "es", or "original" for none; by default the browser's
  * @property {boolean} [timedData] fire "message", "caption" and "sei". It is off by default, since every frame must then pass a worker (journal/timed-data.md)

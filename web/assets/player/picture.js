@@ -1,5 +1,7 @@
 import { html } from '../common/dom.js';
 import { changeover, isBefore, later } from './cursor.js';
+import { Exposure } from './exposure.js';
+import { onLeaving } from './presence.js';
 import { TimedData } from './timed-data.js';
 import { Voice } from './voice.js';
 
@@ -13,24 +15,6 @@ const STALL_MS = 3000;
 const SOUND_TAIL_MS = 1000;
 
 /**
- * Returns a hidden element that says when it leaves the document. A video's own `pause` comes too late to tell that from its site's.
- * @param {() => void} listener
- */
-function onLeaving(listener) {
-  const name = 'spillway-presence';
-  if (!customElements.get(name)) {
-    customElements.define(name, class extends HTMLElement {
-      disconnectedCallback() {
-        this.dispatchEvent(new Event('leave'));
-      }
-    });
-  }
-  const element = Object.assign(document.createElement(name), { hidden: true });
-  element.addEventListener('leave', listener);
-  return element;
-}
-
-/**
  * One stream on the screen. Its video element lasts through every change of session. Closing or
  * changing a source blanks that element, so a still copy of the last frame covers it meanwhile.
  */
@@ -40,6 +24,7 @@ export class Picture {
   #stillIsBlack = false;
   /** Holds the video and its cover. */
   element = html('div', { class: 'spillway-picture' }, this.video, this.#still);
+  exposure = new Exposure(this.video);
   /** The line that feeds the video, unless it is held. @type {Line | undefined} */
   line;
   /** The last frame shown. @type {number | undefined} */
@@ -56,6 +41,8 @@ export class Picture {
   /** The drain's cursor on the line that brought that frame. @type {number | undefined} */
   #handover;
   #movedAt = -Infinity;
+  /** When its stream was last live while its video was paused. */
+  #restedAt = -Infinity;
   #heardAt = -Infinity;
   #attachedAt = performance.now();
   #notLive = false;
@@ -119,6 +106,7 @@ export class Picture {
    */
   follow(now, newest, connected) {
     if (this.#lent) return;
+    if (this.line?.closed) this.hold();
     this.#advance();
     this.#ended = !this.#moving(now) && (this.#ended || (connected && this.#movedAt > -Infinity && this.state(now) !== 'starting'));
     this.#blank = !this.#moving(now) && (this.#blank || (connected && this.line !== undefined && this.state(now) !== 'starting'));
@@ -132,12 +120,25 @@ export class Picture {
     this.voice.follow(now, newest);
     if (!newest || newest.closed || newest === this.line) return;
     this.#unshown = newest.cursor ?? this.#unshown;
-    const running = this.line !== undefined && this.#moving(now);
+    const running = this.line !== undefined && now - this.#movedAt < STALL_MS && this.#movedAt > this.#restedAt;
     const shown = { cursor: this.cursor, publication: this.#publication, movedAt: this.#movedAt, handover: this.#handover, running };
     const step = newest.outdated ? 'hold' : changeover(shown, newest);
     newest.outdated ||= step === 'ask';
     if (step !== 'keep') this.hold();
     if (step === 'show') this.#show(newest);
+  }
+
+  /** Whether its video may be paused. It first gets a frame to show, and one with which to take over from HLS. */
+  get pausable() {
+    return this.cursor !== undefined && !this.#lent;
+  }
+
+  /**
+   * Notes that its video stands only because it is paused. It goes on counting as playing.
+   * @param {number} now ms
+   */
+  rest(now) {
+    this.#restedAt = now;
   }
 
   /** Freezes the picture and lets go of its line. Call it before that line closes. */
@@ -226,7 +227,7 @@ export class Picture {
 
   /** @param {number} now ms */
   #moving(now) {
-    return now - this.#movedAt < STALL_MS;
+    return now - Math.max(this.#movedAt, this.#restedAt) < STALL_MS;
   }
 
   /**

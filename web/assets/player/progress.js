@@ -58,6 +58,14 @@ export class Progress {
   }
 
   /**
+   * Notes that no video is wanted.
+   * @param {number} now ms
+   */
+  rest(now) {
+    [this.#progressedAt, this.#backlog, this.#rate, this.#lossy] = [now, undefined, Infinity, false];
+  }
+
+  /**
    * Returns the rate that arrives, in bit/s, if it is too little for a picture and none has come for too long.
    * @param {number} now ms
    */

@@ -1,7 +1,7 @@
 import { addFormatParameter } from '../common/sdp.js';
 import { stateSmooth } from './smooth.js';
 
-const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r\n';
+const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r\na=spillway-lines\r\n';
 
 /**
  * The last frame that was played of one track: its publication's name, its RTP timestamp, and when, in ms.
@@ -14,6 +14,8 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r
  * @property {string} name
  * @property {number} layer the highest wanted; 0 is the lowest
  * @property {boolean} [muted] its audio is not to be sent
+ * @property {boolean} [paused] nor is its video
+ * @property {number} [height] at which its video is shown, in pixels; 0 if that is not known
  * @property {boolean} [commentary] its audio goes with another stream's video
  * @property {boolean} [timedData] its frames' SEI is to be read
  * @property {number} [after] start after this cursor
@@ -50,7 +52,9 @@ export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, e
     streams: choices.map((choice) => choice.name).join(),
     layer: choices.map((choice) => choice.layer).join(),
   });
-  if (choices.some((choice) => choice.muted)) query.set('mute', choices.map((choice) => Number(!!choice.muted)).join());
+  for (const [key, wish] of /** @type {const} */ ([['mute', 'muted'], ['pause', 'paused'], ['height', 'height']])) {
+    if (choices.some((choice) => choice[wish])) query.set(key, choices.map((choice) => Number(choice[wish] ?? 0)).join());
+  }
   if (choices.some((choice) => choice.after !== undefined)) query.set('after', choices.map((choice) => choice.after).join());
   for (const key of /** @type {const} */ (['seen', 'heard'])) {
     const items = choices.map(({ [key]: last, playing }) => last && `${last.publication}:${last.timestamp}:${playing && key === 'seen' ? 'playing' : ageOf(last)}`);
@@ -69,7 +73,7 @@ export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, e
  * Sets two switches that browsers read only from their own offer. Without the first, Chromium decodes
  * a keyframe whose parameter sets are still being repaired, and shows damage until the next one.
  * Without the second it mixes the sound down to mono. It also asks a draining edge to keep the sound going until we have moved,
- * asks for the names of publications, and says that we ask again if the session is ended, and which sizes we decode smoothly.
+ * asks for the names of publications and of the live streams, and says that we ask again if the session is ended, and which sizes we decode smoothly.
  * @param {string} sdp
  */
 export function tuneOffer(sdp) {

@@ -3,6 +3,9 @@ import { Picture } from './picture.js';
 /** @import { Session } from './session.js' */
 /** @import { Sound } from './sound.js' */
 
+// No group that an edge has cached is older than this.
+const CACHED_MS = 15_000;
+
 /**
  * Feeds the pictures and the sound from the newest session. An older session stays open, and on the
  * screen, until the newest has taken over each of its lines.
@@ -14,6 +17,8 @@ export class Stage {
   newest;
   /** @type {Session[]} */
   #older = [];
+  /** The last frames of streams that have been dropped, and when. @type {Map<string, {cursor?: number, at: number}>} */
+  #dropped = new Map();
   #sound;
   #events;
 
@@ -48,22 +53,35 @@ export class Stage {
    * @param {string[]} names
    */
   arrange(names) {
+    for (const picture of this.pictures.values()) {
+      if (names.includes(picture.name)) continue;
+      picture.hold();
+      this.#dropped.set(picture.name, { cursor: this.resumePoint(picture), at: performance.now() });
+    }
     this.pictures = new Map(names.map((name) => [name, this.pictures.get(name) ?? new Picture(name, this.#events)]));
   }
 
   /**
-   * Whether the newest session will do for a stream.
+   * Returns the cursor after which a new line should start, also for a stream that was dropped a moment ago.
+   * @param {Picture} picture
+   */
+  resumePoint({ name, resumePoint }) {
+    const dropped = this.#dropped.get(name);
+    return resumePoint ?? (dropped && performance.now() - dropped.at < CACHED_MS ? dropped.cursor : undefined);
+  }
+
+  /**
+   * Whether the newest session's line will do for a stream.
    * @param {string} name
    */
   serves(name) {
-    return this.pictures.get(name)?.accepts(this.newest?.line(name)) ?? false;
+    return this.pictures.get(name)?.accepts(this.newest?.line(name)) ?? true;
   }
 
   /** @param {Session} session one that has been started */
   add(session) {
     if (this.newest) this.#older.push(this.newest);
     this.newest = session;
-    this.#sound.add(session.lines);
     this.#follow(performance.now());
   }
 
@@ -99,6 +117,8 @@ export class Stage {
   #follow(now) {
     for (const picture of this.pictures.values()) picture.follow(now, this.newest?.line(picture.name), this.connected);
     for (const line of this.#sessions.flatMap((session) => session.lines)) if (!this.pictures.has(line.name)) line.silence();
+    const unheard = this.newest?.lines.filter((line) => this.pictures.has(line.name) && !line.closed && !line.speaker.srcObject) ?? [];
+    if (unheard.length > 0) this.#sound.add(unheard);
     this.#sound.resume();
     // An edge ends a session that it cannot put in order after one that still plays. The next offer must name the very last frames.
     const overlapRefused = this.newest?.connection.ended;

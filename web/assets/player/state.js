@@ -35,15 +35,17 @@ export function summaryOf({ state, main, quality, languages, sound, refusal, ses
  * Returns why the viewer needs a new session, if it does.
  * @param {number} now ms
  * @param {import('./stage.js').Stage} stage
- * @param {string[]} names the streams to watch
+ * @param {{names: string[], only?: string | null}} lineup the streams to watch, and the only one that the token allows
  * @param {boolean} restarted whether the newest session has itself replaced a false start
  * @returns {Cause | undefined}
  */
-export function causeOf(now, stage, names, restarted) {
+export function causeOf(now, stage, { names, only }, restarted) {
   const session = stage.newest;
   if (!session) return 'join';
   if (session.connection.lost) return 'lost';
   if (session.draining(now)) return 'drain';
   if (session.progress.falseStart && !restarted) return 'false-start';
-  return session.lines.length === names.length && names.every((name) => stage.serves(name)) ? undefined : 'lineup';
+  // An edge ends a session that may add streams soon after its token has been narrowed to one.
+  const serves = names.every((name) => !session.line(name) || stage.serves(name));
+  return serves && session.canCarry(names) && !(only && session.open && session.renewed) ? undefined : 'lineup';
 }

@@ -12,6 +12,7 @@ import { Sound } from './sound.js';
 import { Stage } from './stage.js';
 import { causeOf, stateOf, summaryOf } from './state.js';
 import { Wait } from './wait.js';
+import { LAYERS, Wishes } from './wishes.js';
 
 // How late a picture may change over to a new session.
 const TICK_MS = 50;
@@ -20,8 +21,6 @@ const TICK_MS = 50;
 const WAKE_GRACE_MS = 150;
 // A door is asked whether the streams are live from this long before the last picture counts as stalled, so that the answer is in by then.
 const FORESIGHT_MS = 2000;
-// An edge treats a layer as a ceiling, and sends the best one below it that the link carries.
-const LAYERS = { auto: 2, medium: 1, low: 0 };
 
 /** @typedef {keyof typeof LAYERS} Quality */
 /** @typedef {import('./state.js').State} State */
@@ -39,6 +38,7 @@ export class Viewer extends EventTarget {
   #options;
   #lineup;
   #stage;
+  #wishes;
   #fallback;
   /** Paces what the doors' policy for offers does not: looks at a broadcast that is not live, and the browser's own errors. */
   #backoff = new Backoff();
@@ -71,6 +71,7 @@ export class Viewer extends EventTarget {
     this.languages = new Languages(this.#lineup, options.language, navigator.languages);
     this.sound = new Sound(options.muted ?? false);
     this.#stage = new Stage(this.sound, this);
+    this.#wishes = new Wishes(this, this.#stage, this.#lineup, options);
     this.#fallback = new Fallback(this, options, this.#lineup, () => this.doors.bearer);
     const { signal } = this.#closing;
     addEventListener('pagehide', () => this.#release(true), { signal });
@@ -133,6 +134,15 @@ export class Viewer extends EventTarget {
     this.#backoff.reset();
   }
 
+  /** The streams that are watched. Setting none watches whichever are live. */
+  get streams() {
+    return [...this.#lineup.names];
+  }
+
+  set streams(names) {
+    this.#lineup.choose(names);
+  }
+
   get quality() {
     return this.#quality;
   }
@@ -188,7 +198,8 @@ export class Viewer extends EventTarget {
   #tick(now) {
     if (this.pictures.some((picture) => picture.cursor !== undefined)) this.firstPictureMs ??= now - this.#startedAt;
     this.#played ||= this.firstPictureMs !== undefined || !!this.session?.lines.some((line) => line.sounding);
-    const cause = causeOf(now, this.#stage, this.#lineup.names, this.#restarted);
+    this.#lineup.hear(now, this.session?.connection.alive ? this.session : undefined);
+    const cause = causeOf(now, this.#stage, this.#lineup, this.#restarted);
     if (cause) {
       if (this.#opening) this.#wait.begin(now);
       if (this.#mayOpen(now)) this.#open(now, cause);
@@ -199,21 +210,10 @@ export class Viewer extends EventTarget {
       this.doors.rest();
     }
     this.#lineup.noteStanding(now, !this.#stage.onAir(now + FORESIGHT_MS));
-    if (this.session?.connection.alive) this.#tend(now, this.session);
+    if (this.session?.connection.alive) this.#wishes.tend(now, this.session, !cause && !this.#opening);
     if (!this.session && !this.#opening) this.#stage.arrange(this.#lineup.names);
     this.#fallback.tick(now, this.#webrtcRefusal, LAYERS[this.#quality]);
     this.#announce(now);
-  }
-
-  /**
-   * Keeps a session that is alive in step with the broadcast and the chosen layers.
-   * @param {number} now ms
-   * @param {Session} session
-   */
-  #tend(now, session) {
-    if (this.#lineup.barred) return this.#stage.close(); // the next offer is told why
-    if (this.#lineup.due(now)) this.#lineup.look(now, session.ticket).catch(() => {}); // there is always the next look
-    session.syncChoices(now, (name) => this.#layer(name), (name) => this.languages.mutes(name));
   }
 
   /** @param {number} now ms */
@@ -260,9 +260,8 @@ export class Viewer extends EventTarget {
     const askedAt = performance.now();
     if (moving && !this.#refusal) this.doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
-    const choices = [...this.#stage.pictures.values()].map(({ name, resumePoint, seen, voice, line }) => (
-      { name, layer: this.#layer(name), muted: this.languages.mutes(name), commentary: !this.#lineup.shown.includes(name),
-        timedData: this.#options.timedData, after: resumePoint, seen, playing: !!line && this.#stage.connected, heard: voice.heard, askedAt }));
+    this.#announce(askedAt); // so that new pictures are laid out, and the offer can give their size
+    const choices = this.#wishes.choices(askedAt);
     const session = (this.#next = await Session.create(this.doors, choices, Math.min(this.#wait.since, askedAt)));
     const wanted = () => !this.#pageHidden && !this.#replay && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
     try {
@@ -283,11 +282,6 @@ export class Viewer extends EventTarget {
     } finally {
       if (this.session !== session) session.close();
     }
-  }
-
-  /** @param {string} name */
-  #layer(name) {
-    return name === this.main ? LAYERS[this.#quality] : 0;
   }
 
   /** @param {number} now ms */

@@ -1,0 +1,64 @@
+/** @import { Lineup } from './lineup.js' */
+/** @import { ViewerOptions } from './options.js' */
+/** @import { StreamChoice } from './request.js' */
+/** @import { Session } from './session.js' */
+/** @import { Stage } from './stage.js' */
+/** @import { Viewer } from './viewer.js' */
+
+// An edge treats a layer as a ceiling, and sends the best one below it that the link carries.
+export const LAYERS = { auto: 2, medium: 1, low: 0 };
+
+/** Decides what is wanted of each stream, and keeps a session in step with that. */
+export class Wishes {
+  #viewer;
+  #stage;
+  #lineup;
+  #options;
+
+  /**
+   * @param {Viewer} viewer
+   * @param {Stage} stage
+   * @param {Lineup} lineup
+   * @param {ViewerOptions} options
+   */
+  constructor(viewer, stage, lineup, options) {
+    this.#viewer = viewer;
+    this.#stage = stage;
+    this.#lineup = lineup;
+    this.#options = options;
+  }
+
+  /**
+   * @param {number} now ms
+   * @returns {StreamChoice[]}
+   */
+  choices(now) {
+    const { main, quality, languages, session } = this.#viewer;
+    const { timedData, adaptive = true } = this.#options;
+    return [...this.#stage.pictures.values()].map((picture) => {
+      const { name, seen, voice, line } = picture;
+      const commentary = !this.#lineup.shown.includes(name);
+      const shown = adaptive && !commentary ? picture.exposure.read(now) : { seen: true, height: 0 };
+      const paused = !shown.seen && !timedData && picture.pausable;
+      return {
+        name, commentary, timedData, paused, muted: languages.mutes(name), layer: name === main ? LAYERS[quality] : 0, height: name === main ? shown.height : 0,
+        after: this.#stage.resumePoint(picture), seen, playing: !!line && this.#stage.connected && !(paused && session?.pauses), heard: voice.heard, askedAt: now,
+      };
+    });
+  }
+
+  /**
+   * Keeps a session that is alive in step with the broadcast and with the wishes.
+   * @param {number} now ms
+   * @param {Session} session
+   * @param {boolean} stays whether no other is to replace it
+   */
+  tend(now, session, stays) {
+    if (this.#lineup.barred) return this.#stage.close(); // the next offer is told why
+    if (this.#lineup.due(now)) this.#lineup.look(now, session.ticket).catch(() => {}); // there is always the next look
+    if (stays) this.#stage.arrange(this.#lineup.names);
+    const choices = this.choices(now);
+    for (const { name, paused } of choices) if (paused && session.pauses && this.#lineup.mayBeLive(name)) this.#stage.pictures.get(name)?.rest(now);
+    session.syncChoices(now, choices, stays);
+  }
+}
