@@ -45,7 +45,7 @@ var layers = []struct {
 		internal/ingest/feed internal/ingest/mpegts internal/ingest/ffmpeg`},
 	{server, `internal/rtc/offer internal/origin/keyframe internal/origin/permit internal/origin/timeline internal/edge/lease internal/edge/meter internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/playout internal/control/affinity
 		internal/edge/backup/budget internal/edge/backup/message internal/edge/backup/arbiter internal/edge/backup/loop internal/edge/backup/peer internal/edge/backup/choice internal/edge/backup/owner internal/edge/backup/standby internal/edge/backup
-		internal/edge/overload internal/edge/source internal/edge/liveness internal/edge/sender internal/edge/cover internal/control/admission
+		internal/edge/overload internal/edge/source internal/edge/liveness internal/edge/outlier internal/edge/balance internal/edge/sender internal/edge/cover internal/control/admission
 		internal/cascade/wire internal/cascade/bundle internal/cascade/outbox internal/cascade/parity internal/cascade/trail internal/cascade/topology internal/cascade/hop internal/cascade/catalog internal/cascade/directory internal/cascade/splice internal/cascade/feed internal/cascade/loads
 		internal/cascade/upstream internal/cascade/downstream internal/cascade/health internal/cascade/election internal/cascade/tree internal/cascade internal/origin internal/edge
 		web internal/control/fleet internal/control/rpc internal/control/peers internal/control/messages internal/control/replica internal/control/revocation internal/control/seals internal/control/jwks internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/webhook internal/ops/admin internal/ops/hostcheck internal/ops/calibrate
@@ -83,7 +83,7 @@ func TestDependenciesRunOneWay(t *testing.T) {
 // The state machines take the time and packets as arguments, which is what lets a fleet run in virtual time.
 func TestStateMachinesDoNoIO(t *testing.T) {
 	machines := strings.Fields(`internal/packager/cmaf internal/packager/hls internal/media/repair internal/media/assemble internal/origin/keyframe internal/origin/permit internal/origin/timeline
-		internal/edge/lease internal/edge/backup/arbiter internal/edge/meter internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/playout internal/edge/overload internal/edge/source internal/edge/liveness internal/cascade/wire internal/cascade/bundle internal/cascade/parity internal/cascade/trail internal/cascade/topology internal/cascade/hop internal/cascade/catalog internal/cascade/directory internal/cascade/splice internal/cascade/feed internal/cascade/loads
+		internal/edge/lease internal/edge/backup/arbiter internal/edge/meter internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/playout internal/edge/overload internal/edge/source internal/edge/liveness internal/edge/outlier internal/edge/balance internal/cascade/wire internal/cascade/bundle internal/cascade/parity internal/cascade/trail internal/cascade/topology internal/cascade/hop internal/cascade/catalog internal/cascade/directory internal/cascade/splice internal/cascade/feed internal/cascade/loads
 		internal/cascade/upstream internal/cascade/downstream internal/cascade/health internal/cascade/election internal/cascade/tree`)
 	forbidden := []string{"net", "net/http", "os", "syscall", "context", module + "internal/rtc/udp", module + "internal/rtc/transport"}
 	eachImport(t, func(file, imported string) {

@@ -33,9 +33,12 @@ type departure struct {
 	leaveBy    mono.Time    // once it has been told
 	soundUntil mono.Time    // its session then lasts this long for the audio, even if the video has ended
 	seekFrom   mono.Time    // it is not handed over for a stream that it lacks any earlier
+	fledAt     mono.Time    // when it was first to leave a degraded edge
 	askedUntil atomic.Int64 // until when the control loop wants it handed over, or mono.Never once it has been
 	stage      departureStage
 	hadRoom    bool // other edges had some when it was told
+	anew       bool // it is to open a new session, although a backup might take this one
+	routed     bool // a drain has decided that
 	seeking    bool // it is one of the edge's seekers
 }
 
@@ -48,6 +51,12 @@ func (v *viewer) departSoon(now mono.Time) {
 		v.departure.stage = awaitingPicture
 		v.sender.BeforeEachFrame(v.depart)
 	}
+}
+
+// departAnew is departSoon for a viewer who is better off in a new session than at a backup.
+func (v *viewer) departAnew(now mono.Time) {
+	v.departure.anew = true
+	v.departSoon(now)
 }
 
 // depart tells the viewer where another edge is to take over.

@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/edge/balance"
 )
 
 const (
@@ -23,6 +24,7 @@ const (
 // Drain refuses newcomers, hands every viewer over to another edge, and returns when none is left.
 // However many they are, all are told within half the time that ctx leaves.
 func (e *Edge) Drain(ctx context.Context) error {
+	e.standing.drain.Store(balance.NewDrain(e.amongOthers()))
 	e.draining.Store(true)
 	began, gap := time.Now(), drainGap
 	if deadline, ok := ctx.Deadline(); ok {
@@ -65,7 +67,11 @@ func (v *viewer) awaitsHeir() bool { return v.seating.connected.Load() && v.cove
 // drain has the viewer migrate, or else depart.
 func (v *viewer) drain(now mono.Time) {
 	v.followPartner(now)
-	if !v.cover.PlanHandOver(now, backup.LowestLayers) && !v.cover.AwaitsBackup(now) {
+	d := &v.departure
+	if shares := v.edge.standing.drain.Load(); shares != nil && !d.routed {
+		d.routed, d.anew = true, shares.OpensAnew(v.cover.Heirs()) && v.cover.CanAskAgain(now) || d.anew
+	}
+	if d.anew || !v.cover.PlanHandOver(now, backup.LowestLayers) && !v.cover.AwaitsBackup(now) {
 		v.departSoon(now)
 	}
 }

@@ -68,6 +68,7 @@ type Edge struct {
 	register     *audience.Register
 	roster       roster
 	control      controlLoop
+	standing     standing
 	ledger       ledger
 	joins        *admission.Queue
 	reach        liveness.Reach
@@ -103,6 +104,7 @@ func New(config Config) *Edge {
 		JoinsWait: config.Joins.Backlogged, BookExtra: e.ledger.bookExtra, OlderNodes: config.OlderNodes,
 	}
 	e.control.init(shards)
+	e.standing.init(e.seats)
 	e.joins.Credits.NoDoor = config.NoDoor
 	e.joins.Credits.SetRate(mono.Now(), e.control.decided().Joins, false)
 	e.ledger.settle(e.control.decided().Spare)
@@ -122,8 +124,9 @@ func (e *Edge) Close() {
 
 // Load returns the edge's occupancy.
 func (e *Edge) Load() signal.Load {
-	load := signal.Load{Viewers: e.roster.len(), Doubted: e.reach.LastChoice(mono.Now()) || e.newcomers.LastChoice(mono.Now())}
+	load := signal.Load{Viewers: e.roster.len(), Doubted: e.lastChoice(mono.Now())}
 	load.Seats = e.declaredSeats(load.Viewers)
+	e.standing.describe(&load)
 	decided := e.control.decided()
 	// The estimate of an edge with few viewers swings by the second, and a door would compare it with another's of a moment before.
 	// One whose path is half taken knows its room, and other edges hand viewers over by it.
@@ -151,6 +154,11 @@ func (e *Edge) Load() signal.Load {
 		load.Closed = true
 	}
 	return load
+}
+
+// lastChoice reports whether viewers have lately failed to reach the edge.
+func (e *Edge) lastChoice(now mono.Time) bool {
+	return e.reach.LastChoice(now) || e.newcomers.LastChoice(now)
 }
 
 // Movers returns how many viewers the edge has taken from others so far.

@@ -33,7 +33,7 @@ const ownTurnWait = 1400 * time.Millisecond
 func (e *Edge) Condition() backup.Condition {
 	now, seated, price := mono.Now(), e.roster.seated(), e.backedUp.price.Load()
 	viewers := seated.Viewers
-	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.FedWithin(now, feedLostAfter) && !e.reach.Doubted(now)}
+	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.FedWithin(now, feedLostAfter) && !e.reach.Doubted(now) && !e.standing.degraded()}
 	if e.roomForMigration(price) == nil {
 		condition.Room = min(e.migrationLimit(), e.control.decided().RoomFor(true, seated, price).Viewers) - viewers
 		condition.Lasting = e.lastingRoom(condition.Room, viewers)

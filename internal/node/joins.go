@@ -62,6 +62,7 @@ func (n *Node) watchRoom() error {
 					view = latest
 					n.edge.SetReserve(view.Reserve(n.plan.Zone, n.plan.ReserveEdges))
 				}
+				n.edge.SetFleet(n.edgesFleet())
 				n.edge.SetRoomElsewhere(n.roomElsewhere())
 				n.edge.SetMoverRoomElsewhere(n.moverRoomElsewhere())
 			}

@@ -161,6 +161,7 @@ func (s series) endpoint(stats transport.Stats) {
 func (s series) edge(stats edge.Stats) {
 	s.gauge("viewers", "Seats taken.", float64(stats.Viewers))
 	s.gauge("viewers_frozen", "Viewers whose main picture has stood still for 1.5 s, or lacks a keyframe, while its sender sends.", float64(stats.Frozen))
+	s.standing(stats)
 	s.gauge("viewers_too_thin", "Viewers whose link has no room for even the lowest layers.", float64(stats.TooThin))
 	s.gauge("sessions_unconnected", "Viewers in a row who never connected, if there were five or more, and the last within 5 minutes.", float64(stats.Unconnected))
 	s.gauge("seats", "The limit for newcomers.", float64(stats.Seats))

@@ -90,6 +90,7 @@ func (n *Node) report() status.Node {
 		if stats.Unconnected > 0 {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("its last %d viewers never connected: check --announce, and that its --media port is open", stats.Unconnected))
 		}
+		report.Warnings = append(report.Warnings, standingWarnings(stats.Health)...)
 		backups := n.backups.Stats()
 		report.Covered, report.CoveredInInterim, report.CoveredAbroad = backups.Covered, backups.CoveredInInterim, backups.CoveredAbroad
 		report.Room, report.Capacity = n.describeRoom(stats), status.Capacity{Mbit: n.plan.MaxMbit, Packets: n.plan.MaxPackets}

@@ -320,6 +320,12 @@ func (l *Load) code(c *framing.Coder) {
 	c.Flags(&l.Closed, &l.Doubted, &l.Short, &l.Queued)
 	c.Text(&l.Parted)
 	c.Age(&l.Age)
+	framing.Number(c, &l.Health.Standing)
+	framing.Number(c, &l.Health.Watching)
+	framing.Number(c, &l.Health.Troubled)
+	framing.Number(c, &l.Health.Size)
+	framing.Number(c, &l.Health.Welcomes)
+	c.Flags(&l.Health.Settled)
 	c.Unknown(&l.Unknown)
 }
 

@@ -20,6 +20,11 @@ const otherDoors = 8
 // and last the one that holds the session, whose failure is the likeliest reason to need a door.
 // The doors of the nodes in first lead the list, even if membership has given them up.
 func (d *Door) linkOtherDoors(header http.Header, r *http.Request, first []string, except ...string) {
+	d.linkDoors(header, r, d.config.Zone, first, except...)
+}
+
+// linkDoors is linkOtherDoors for a client that belongs in some zone.
+func (d *Door) linkDoors(header http.Header, r *http.Request, zone string, first []string, except ...string) {
 	view := d.config.Members()
 	kind := d.kindFor(r, view)
 	var doors []fleet.Member
@@ -32,7 +37,7 @@ func (d *Door) linkOtherDoors(header http.Header, r *http.Request, first []strin
 	unfit := func(door fleet.Member) bool {
 		return door.Name == d.config.Name || slices.Contains(except, door.Name) || slices.Contains(first, door.Name)
 	}
-	near, far := view.SampleDoors(kind, d.config.Zone, otherDoors+1+len(except))
+	near, far := view.SampleDoors(kind, zone, otherDoors+1+len(except))
 	fit, far := slices.DeleteFunc(slices.Clone(near), unfit), slices.DeleteFunc(far, unfit)
 	if len(fit) == 0 && len(far) > 0 && len(except) > 0 && fromViewer(r) {
 		fit = d.lastResort(near, except[len(except)-1])

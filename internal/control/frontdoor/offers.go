@@ -79,7 +79,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	d.senders.add(knownSender{id, holder.String()})
 	w.Header().Set("Spillway-Origin", origin)
 	w.Header().Set("Spillway-Resume", reply.Grant.Resume)
-	d.created(w, r, origin, reply)
+	d.created(w, r, origin, d.config.Zone, reply)
 	return nil
 }
 
@@ -130,6 +130,11 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	request.Moved, request.Replaces, request.Vouched = caller.moved(), caller.replaces, caller.comesFrom(d.config.Members())
 	request.Follows = sdp.HasFlag(request.Offer, sdp.Lines)
 	request.Open = request.Follows && caller.scope.Stream == ""
+	request.Unpinned, request.Home = !query.Has("edge"), d.homeOf(caller.ticket, request)
+	stalled := query.Has("stalled") && request.Moved
+	if stalled && !d.mayLeave(caller.ticket.Edge) {
+		return errNoBetterEdge
+	}
 	if caller.replaces != "" {
 		caller.prefer = d.holderOf(r.Context(), caller.replaces, caller.ticket)
 	}
@@ -145,7 +150,14 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return d.config.Joins.Defer(d.sendOn(err, fled), request.Moved)
 	}
+	if stalled && edge == caller.ticket.Edge {
+		d.abandon(edge, reply.Grant.Session)
+		return errNoBetterEdge
+	}
 	ticket := token.Ticket{Broadcast: broadcast, Edge: edge, Backups: strings.Join(reply.Grant.Backups, ","), Holder: caller.holder, Played: token.Stay{Edge: edge, Serial: reply.Grant.Serial}}
+	if ticket.Home = request.Home; stillPlays(request) && d.zoneOf(edge) == caller.ticket.Home && d.zoneOf(left.Edge) != caller.ticket.Home {
+		ticket.Abroad = d.zoneOf(left.Edge)
+	}
 	if ticket.Client = token.ClientID(reply.Grant.Fingerprint); caller.played {
 		ticket.Played = caller.ticket.Played // it may fail here, and a false claim must not be made good by moving
 	}
@@ -167,7 +179,11 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if len(reply.Grant.Keyless) > 0 {
 		w.Header().Set("Spillway-Keyless", strings.Join(reply.Grant.Keyless, ","))
 	}
-	d.created(w, r, edge, reply, fled...)
+	zone := d.config.Zone
+	if d.zoneOf(edge) == request.Home {
+		zone = request.Home
+	}
+	d.created(w, r, edge, zone, reply, fled...)
 	return nil
 }
 
@@ -189,8 +205,9 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 			}
 			return reply, err
 		}
+		homes := d.homes(request)
 		return placement.Offer{
-			Prefer: prefer, Homes: d.homes(request), Moved: request.Moved, Replaces: request.Replaces != "", AsksAgain: sdp.HasFlag(request.Offer, sdp.AsksAgain),
+			Prefer: prefer, Homes: homes, Towards: d.welcoming(request, homes), Moved: request.Moved, Replaces: request.Replaces != "", AsksAgain: sdp.HasFlag(request.Offer, sdp.AsksAgain),
 			Returns: caller.returns, Stumbled: caller.stumbled, Came: caller.came, Subject: subject(request), Caller: caller.name, Ask: ask, Undo: d.abandon,
 		}
 	}
@@ -211,8 +228,8 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 	return other, otherReply, nil
 }
 
-// created answers with the session that a node has granted, to a client that may have fled others.
-func (d *Door) created(w http.ResponseWriter, r *http.Request, node string, reply placement.Reply, fled ...string) {
+// created answers with the session that a node has granted, to a client that may have fled others. It lists the doors of a zone first.
+func (d *Door) created(w http.ResponseWriter, r *http.Request, node, zone string, reply placement.Reply, fled ...string) {
 	header := w.Header()
 	header.Set("Location", d.prefix+"/session/"+holderList(node, reply.Grant.Backups)+"/"+url.PathEscape(reply.Grant.Session))
 	header.Set("ETag", reply.ETag)
@@ -220,7 +237,7 @@ func (d *Door) created(w http.ResponseWriter, r *http.Request, node string, repl
 	header.Set("Content-Type", sdpType)
 	header.Set("Content-Length", strconv.Itoa(len(reply.Grant.Answer)))
 	d.linkICEServers(header)
-	d.linkOtherDoors(header, r, nil, append(fled, node)...)
+	d.linkDoors(header, r, zone, nil, append(fled, node)...)
 	if fromViewer(r) {
 		header.Add("Link", "<"+header.Get("Location")+`>; rel="`+whepExtension+`"`)
 	}

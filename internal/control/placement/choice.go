@@ -31,7 +31,8 @@ const (
 type prospect int
 
 const (
-	nearWithRoom prospect = iota
+	invited prospect = iota // it is one of the offer's Towards
+	nearWithRoom
 	nearSwamped
 	nearShort // it has room only on lower layers
 	nearUnknown
@@ -112,7 +113,7 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 			own = r
 		case r.compare(emptiest) < 0:
 			emptiest, fullest, compared = r, r.occupancy, 1
-		case r.compare(emptiest) == 0 && (compared < enough || i == outsider):
+		case r.compare(emptiest) == 0 && (compared < enough || r.prospect == invited || i == outsider):
 			compared, fullest = compared+1, max(fullest, r.occupancy)
 			if r.occupancy < emptiest.occupancy {
 				emptiest = r
@@ -120,7 +121,7 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 		}
 	}
 	bar := ownMargin * emptiest.occupancy
-	if offer.Moved {
+	if offer.Moved && emptiest.prospect != invited {
 		bar = max(bar, min(ownMarginForMovers*fullest, ownOccupancyForMovers))
 	}
 	if order := own.compare(emptiest); order < 0 || order == 0 && own.occupancy <= bar || own.prospect == emptiest.prospect && !own.prospect.hopeful() {
@@ -147,10 +148,12 @@ func (l *ledger) assess(now mono.Time, candidate Candidate, offer *Offer) (prosp
 		return closed, occupancy
 	case !known.hasRoom(now, load, offer):
 		return full, occupancy
-	case load.Doubted:
+	case load.Doubted, load.Health.Standing == signal.Recovering && !offer.AsksAgain:
 		return doubted, occupancy
 	case load.Queued && !moved:
 		return queued, occupancy
+	case !load.Short && known.offers < window && slices.ContainsFunc(offer.Towards, func(c Candidate) bool { return c.Name == candidate.Name }):
+		return invited, occupancy
 	case candidate.Near && load.Short:
 		return nearShort, occupancy
 	case candidate.Near && moved && known.offers >= window && !candidate.Own:

@@ -90,6 +90,8 @@ type Offer struct {
 	MayRetry bool
 	// Homes are the edges that have the audience which the viewer belongs to, and their substitutes. They have ranks, and no hints.
 	Homes []Candidate
+	// Towards are edges that come before all others while they have room, in whichever zone. The emptiest of them is asked.
+	Towards []Candidate
 	// Replaces says that the client has a seat on the preferred node, and AsksAgain that it can do without a reservation.
 	Replaces, AsksAgain bool
 	// Returns says that the client was given a turn, and has waited for it.
@@ -165,7 +167,7 @@ func (p *Pool) newSearch(offer Offer) *search {
 		asked: map[string]bool{}, far: map[string]bool{}, waiting: map[string]mono.Time{},
 		outcomes: make(chan outcome), over: make(chan struct{}),
 	}
-	s.candidates = withHomes(p.config.Candidates(), offer.Homes)
+	s.candidates = withHomes(p.config.Candidates(), slices.Concat(offer.Towards, offer.Homes))
 	if i := slices.IndexFunc(s.candidates, func(c Candidate) bool { return c.Own }); i >= 0 {
 		s.own = s.candidates[i].Name
 	}

@@ -22,7 +22,8 @@ const (
 	Unavailable      Reason = "unavailable"
 	NotLive          Reason = "not-live"
 	Replaced         Reason = "replaced"
-	NeedsTrail       Reason = "needs-trail" // a standby is another encoder than the sender on air, and has not said how late it may be
+	NeedsTrail       Reason = "needs-trail"    // a standby is another encoder than the sender on air, and has not said how late it may be
+	NoBetterEdge     Reason = "no-better-edge" // a viewer whose video has stalled would fare the same elsewhere
 	Unauthorized     Reason = "unauthorized"
 	Forbidden        Reason = "forbidden"
 	Revoked          Reason = "revoked"
@@ -118,7 +119,7 @@ func (r Reason) status() int {
 	switch r {
 	case Full, Queued, Measuring, Busy, Draining, Unfed, Unavailable:
 		return http.StatusServiceUnavailable
-	case NotLive, Replaced, NeedsTrail:
+	case NotLive, Replaced, NeedsTrail, NoBetterEdge:
 		return http.StatusConflict
 	case Unauthorized:
 		return http.StatusUnauthorized

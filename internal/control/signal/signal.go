@@ -60,6 +60,9 @@ type WatchRequest struct {
 	Follows, Open bool `codec:",omitempty"`
 	// Chromium says that the request's User-Agent is of that family of browsers.
 	Chromium bool `codec:",omitempty"`
+	// Unpinned says that the viewer has not asked for this edge by name, so it may be asked to move to its Home zone, or to an emptier edge.
+	Unpinned bool   `codec:",omitempty"`
+	Home     string `codec:",omitempty"`
 }
 
 // The limits of WatchRequest.PlayoutDelay. At zero, a browser would stop keeping audio and video in step.
@@ -125,13 +128,14 @@ type Load struct {
 	Closed  bool // it refuses whatever its seats: draining or unfed
 	Short   bool // it keeps viewers below the layers that they asked for
 	Queued  bool `codec:",omitempty"` // a newcomer would wait in line, so any other edge with room is quicker
-	Doubted bool // viewers have lately failed to reach it, so any other edge is a better choice
+	Doubted bool // viewers have lately failed to reach it, or fared badly there, so any other edge is a better choice
 	// Shortage is what keeps newcomers from seats that are free. The tree's hints leave it out.
 	Shortage Limit
 	// Credit is for the door that has called. The hints leave it out too.
 	Credit Credit `codec:",omitempty"`
 	// Left is nil unless the path or the processor limits the edge before its seats do. The hints leave it out too.
-	Left *Left `codec:",omitempty"`
+	Left   *Left  `codec:",omitempty"`
+	Health Health `codec:",omitempty"`
 	// Unknown holds the fields that a later release has added to a hint, so that the tree passes them on.
 	Unknown string `codec:"-"`
 }

@@ -34,6 +34,8 @@ type Ticket struct {
 	Holder    signal.Holder `json:"for,omitzero"`
 	Played    Stay          `json:"played,omitzero"`  // the session that makes a mover of the viewer, if it says that it has played
 	Client    string        `json:"client,omitempty"` // that client's DTLS certificate, as ClientID gives it
+	Home      string        `json:"home,omitempty"`   // the zone to which the viewer is to return
+	Abroad    string        `json:"abroad,omitempty"` // the zone from which this session has brought it back
 
 	justTried bool // it was read within retryAfter of its issue
 	brief     bool // it was read within briefStay of its issue
@@ -67,6 +69,9 @@ func (t Ticket) MigratedTo(edge string) Ticket {
 
 // MayRetry reports whether the viewer may again try the edges that it has failed to reach.
 func (t Ticket) MayRetry() bool { return !t.justTried }
+
+// FailedAtHome reports whether the viewer was brought back to its zone only a moment ago.
+func (t Ticket) FailedAtHome() bool { return t.Abroad != "" && t.justTried }
 
 // Edges returns all that the ticket names, the newest last.
 func (t Ticket) Edges() []string {

@@ -46,6 +46,9 @@ func (c *Cursor) Waited(now mono.Time) time.Duration {
 	return max(now.Sub(f.arrived)-c.held(now), 0)
 }
 
+// Skipping reports whether the viewer has given up the rest of its group.
+func (c *Cursor) Skipping() bool { return c.track != nil && c.skipping }
+
 // SkipStale has a viewer that falls behind do without the upper temporal levels. If that is not enough,
 // it leaps to a keyframe that the backlog would make late, or gives up the rest of a group that is.
 // A frame with none behind it is never given up, since the picture may rest on it.

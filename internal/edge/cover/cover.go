@@ -45,6 +45,8 @@ type Shared struct {
 	Reach     *liveness.Reach // of the whole audience
 	Newcomers *liveness.Reach // of handshakes alone
 	Draining  *atomic.Bool
+	// SavesKeyframes is as in outlier.Verdict. The edge changes it at any time.
+	SavesKeyframes atomic.Bool
 	// RotatedWithin reports whether a secret has been removed so lately. It may be nil.
 	RotatedWithin func(time.Duration) bool
 }
@@ -209,7 +211,7 @@ func (c *Cover) Tick(now mono.Time) bool {
 	if now.Sub(c.reviewedAt) >= reviewEvery {
 		c.review(now)
 	}
-	if c.sender.SetLease(c.backups.LeaseEnd(), c.debt.Unreached() && c.shared.Reach.Doubted(now)) {
+	if c.sender.SetLease(c.backups.LeaseEnd(), c.savesKeyframes(now)) {
 		c.backups.RenewNow()
 	}
 	return true

@@ -40,7 +40,8 @@ type plan struct {
 	since   mono.Time
 	needs   backup.Outlook // with a worse one, the plan is dropped
 	stage   stage
-	forLack bool       // its only reason is that the edge lacks a stream, so it ends with that lack
+	forLack bool // its only reason is that the edge lacks a stream, so it ends with that lack
+	escape  escape
 	cut     sender.Cut // set while the hand-over is due, which an edge that fails the viewer needs no plan for
 }
 
@@ -70,11 +71,17 @@ func (c *Cover) handOverDue(now mono.Time) bool {
 			c.dropPlan()
 		}
 	}
-	due := (c.motive.Failing || c.planIsReady(now)) && (c.debt.Unreached() || !c.awaitsStartCheck(now))
+	if until := c.plan.escape.until; until != 0 && now > until {
+		c.dropPlan()
+	}
+	escape := c.plan.escape
+	c.motive.Failing, c.motive.Lacking = c.motive.Failing || escape.broken, c.motive.Lacking || escape.until != 0
+	missed := c.debt.Unreached() || escape.broken
+	due := (c.motive.Failing || c.planIsReady(now)) && (missed || !c.awaitsStartCheck(now))
 	switch {
 	case !due:
 		c.plan.cut = sender.NoCut
-	case c.debt.Unreached():
+	case missed:
 		c.plan.cut = sender.MissedCut
 	default:
 		c.plan.cut = sender.CleanCut
@@ -92,7 +99,7 @@ func (c *Cover) planIsReady(now mono.Time) bool {
 		c.dropPlan()
 		return false
 	}
-	if outlook == backup.LowestLayers || c.plan.stage == lowering {
+	if outlook == backup.LowestLayers && c.plan.escape.until == 0 || c.plan.stage == lowering {
 		c.plan.stage, patience = lowering, LongestHandOver
 	}
 	begun := c.inherited || !c.sender.AwaitsFirstFrame() // a backup would pass over the cached group with which a newcomer begins
@@ -108,12 +115,12 @@ func (c *Cover) AwaitsBackup(now mono.Time) bool {
 	if c.drainedAt = cmp.Or(c.drainedAt, now); c.backups.HasSilentBackup() {
 		c.missedAt = min(now, c.drainedAt.Add(cutWait-backupWait))
 	}
-	return !c.canAskAgain(now) && now.Sub(max(c.drainedAt, c.missedAt)) < backupWait && c.backups.ExpectsBackup()
+	return !c.CanAskAgain(now) && now.Sub(max(c.drainedAt, c.missedAt)) < backupWait && c.backups.ExpectsBackup()
 }
 
 // FollowPartner lets a drain hand a stock client's session to a backup at which only its partner's seat is left for it, until the given time.
 func (c *Cover) FollowPartner(now mono.Time, partner string, until mono.Time) {
-	if !c.follows && !c.canAskAgain(now) {
+	if !c.follows && !c.CanAskAgain(now) {
 		c.follows = true
 		c.backups.SharesSeat(partner, until)
 	}

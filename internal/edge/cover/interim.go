@@ -24,7 +24,7 @@ func (c *Cover) serveInterim(now mono.Time) {
 	if interim {
 		c.conn.Check()
 	}
-	asksAgain := c.canAskAgain(now)
+	asksAgain := c.CanAskAgain(now)
 	switch {
 	case c.sender.FirstFrameComing():
 	case over && (!asksAgain || now.Sub(c.sender.Arrival().At) >= renewWithin):
@@ -34,8 +34,8 @@ func (c *Cover) serveInterim(now mono.Time) {
 	}
 }
 
-// canAskAgain reports whether the client would open a new session by itself, and be admitted.
-func (c *Cover) canAskAgain(now mono.Time) bool { return c.overlaps && !c.MayBeLockedOut(now) }
+// CanAskAgain reports whether the client would open a new session by itself, and be admitted.
+func (c *Cover) CanAskAgain(now mono.Time) bool { return c.overlaps && !c.MayBeLockedOut(now) }
 
 // MayBeLockedOut reports whether one of our clients may have a token of a secret that has gone. A new offer would then be refused,
 // so its session is kept as a stock client's is. The backups are told, since they may restart and not know of that secret.

@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/bwe"
+	"spillway.example/spillway/internal/edge/outlier"
 	"spillway.example/spillway/internal/edge/source"
 	"spillway.example/spillway/internal/ops/audience"
 )
@@ -38,6 +39,7 @@ type health struct {
 	liveAt mono.Time
 	// senderSilentAt is when the main picture's sender was last found silent, or its line paused. Only the shard uses it.
 	senderSilentAt mono.Time
+	shortfall      outlier.Meter
 }
 
 // sharedLayer is a layer's rank, or -1, and whether it is its sender's best. One goroutine writes it, and another reads.
@@ -97,7 +99,8 @@ func (tx *Sender) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, 
 	tx.noteLimit(now, main, limits)
 	tx.noteSenders(now)
 	tx.health.plannedAt.Store(int64(now))
-	if share, ok := tx.link.TakeReported(); ok {
+	share, reported := tx.link.TakeReported()
+	if tx.noteShortfall(now, main, share, reported); reported {
 		tx.quality.noteLoss(share)
 	}
 	if tx.link.Loss(now) > hopelessLoss {

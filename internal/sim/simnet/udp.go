@@ -46,7 +46,7 @@ func (s *Socket) Send(to netip.AddrPort, datagram []byte) {
 	if network.Tap != nil {
 		network.Tap(s.addr, to, datagram)
 	}
-	if network.Dropped != nil && network.Dropped(s.addr, to) {
+	if network.Dropped != nil && network.Dropped(s.addr, to) || network.TooLarge != nil && network.TooLarge(s.addr, to, len(datagram)) {
 		return
 	}
 	if at := network.arrival(s.machine, to.Addr(), len(datagram), network.isMedia(s.addr, to, datagram)); at != mono.Never {

@@ -94,7 +94,7 @@ func (c *Cover) Interim() (interim, over bool) {
 type Motive struct {
 	Failing bool // the edge cannot serve it, so any backup that reaches the viewer is better
 	Leaving bool // the edge drains, so in the end any backup with a seat is better than a goodbye
-	Lacking bool // the edge lacks one of its streams, so a backup that has them all is better, if the session can stay there
+	Lacking bool // the edge lacks one of its streams or is degraded, so a backup that keeps up is better, if the session can stay there
 	Unsure  bool // the fault may be in the viewer's own link, whose return a backup can notice first
 }
 

@@ -1,0 +1,139 @@
+package outlier
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
+)
+
+// Judge decides one edge's standing.
+//
+//	Well ──▶ Suspect ──▶ Degraded ──▶ Recovering ──▶ OnTrial ──▶ Well
+//
+// A trial that fails makes the edge suspect again, and one that is no longer suspect goes back to where it was.
+type Judge struct {
+	standing   signal.Standing
+	since      mono.Time     // when it took that standing; for a suspect, when it last had to wait its turn
+	hold       time.Duration // of its latest verdict
+	trialFrom  mono.Time     // zero unless it has yet to pass a trial
+	steppedAt  mono.Time     // when the allowance last grew, or was last in doubt
+	allowance  int
+	alarmedAt  mono.Time // when most viewers last began to be troubled
+	savesUntil mono.Time
+}
+
+// Verdict is what an edge is to do.
+type Verdict struct {
+	Standing signal.Standing
+	// Allowance is the number of viewers from which doors should avoid it.
+	Allowance int
+	// SavesKeyframes says that its viewers may be about to leave. Those who are missing frames anyway should then be sent no keyframe
+	// and have none requested, so that their next edge can begin with it. The sender makes at most one in 2 s on request.
+	SavesKeyframes bool
+}
+
+// Unlimited is the Allowance of an edge that is well.
+const Unlimited = 1 << 30
+
+// Step takes the edge's own load and counts, and all that it knows of the others.
+func (j *Judge) Step(now mono.Time, self Edge, own Counts, edges []Edge) Verdict {
+	peers := Peers(self, edges)
+	if self.Health.Standing = j.standing; j.trialFrom != 0 {
+		own.Watching, own.Troubled, own.Suffering = own.Watching+own.Unconnected, own.Troubled+own.Unconnected, own.Suffering+own.Unconnected
+	}
+	if (j.alarmedAt == 0 || now.Sub(j.alarmedAt) > firstHold) && j.standing != signal.Degraded && j.isWorse(self, share{own.Troubled, own.Watching}, peers) {
+		j.alarmedAt, j.savesUntil = now, now.Add(sufferingFrom)
+	}
+	verdict := j.decide(now, self, own, peers)
+	verdict.SavesKeyframes = now < j.savesUntil
+	return verdict
+}
+
+func (j *Judge) decide(now mono.Time, self Edge, own Counts, peers []Edge) Verdict {
+	switch worse := j.isWorse(self, share{own.Suffering, own.Watching}, peers); {
+	case j.standing == signal.Degraded && (len(peers) == 0 || !hasTurn(self, peers) || !worse && now.Sub(j.since) >= j.hold):
+		j.trialFrom, j.steppedAt, j.allowance = now, now, firstAllowance
+		j.become(now, signal.Recovering)
+	case j.standing == signal.Degraded:
+	case worse:
+		return j.suspect(now, self, peers)
+	case j.trialFrom != 0:
+		j.goOnTrial(now, own, peers)
+	default:
+		j.become(now, signal.Well)
+	}
+	return j.verdict()
+}
+
+// isWorse reports whether most of the edge's viewers suffer, and clearly more than elsewhere. An edge on trial has to prove itself,
+// so any majority will do. One that is short because it has far more viewers than its peers is only full: they would fare no better with those.
+func (j *Judge) isWorse(self Edge, suffering share, peers []Edge) bool {
+	others, room := troubledAt(peers...), 0
+	for _, e := range peers {
+		if !e.Short && !e.Doubted {
+			room += max(e.Limit(true)-e.Viewers, 0)
+		}
+	}
+	switch {
+	case 2*suffering.bad <= suffering.of, others.of < leastViewers, room == 0:
+		return false
+	case self.Short && self.Viewers*len(peers) > 2*others.of:
+		return false
+	case j.trialFrom != 0:
+		return suffering.ratio() >= 2*others.ratio()
+	}
+	return suffering.bad >= leastViewers && suffering.worseThan(others)
+}
+
+// suspect has the edge claim its turn to be left.
+func (j *Judge) suspect(now mono.Time, self Edge, peers []Edge) Verdict {
+	if j.standing == signal.Well && now.Sub(j.since) > longestHold {
+		j.hold = 0
+	}
+	j.become(now, signal.Suspect)
+	if self.Health.Standing = signal.Suspect; !hasTurn(self, peers) {
+		j.since = now
+		return j.verdict()
+	}
+	if j.savesUntil = now.Add(claimTime); now.Sub(j.since) >= claimTime {
+		j.savesUntil = now.Add(LeaveWithin)
+		j.hold, j.trialFrom = min(max(2*j.hold, firstHold), longestHold), 0
+		j.become(now, signal.Degraded)
+	}
+	return Verdict{Standing: j.standing}
+}
+
+// goOnTrial raises the allowance while the viewers who fill it fare well, until it is what the peers have.
+func (j *Judge) goOnTrial(now mono.Time, own Counts, peers []Edge) {
+	if 2*own.Watching < j.allowance || 2*own.Troubled > own.Watching {
+		j.steppedAt = now
+	} else if now.Sub(j.steppedAt) >= trialStep {
+		j.steppedAt, j.allowance = now, 2*j.allowance
+	}
+	switch lasted := now.Sub(j.trialFrom); {
+	case lasted < recoveringFor:
+		j.become(now, signal.Recovering)
+	case lasted < longestTrial && (j.allowance == firstAllowance || j.allowance*len(peers) < troubledAt(peers...).of):
+		j.become(now, signal.OnTrial)
+	default:
+		j.trialFrom = 0
+		j.become(now, signal.Well)
+	}
+}
+
+func (j *Judge) become(now mono.Time, standing signal.Standing) {
+	if standing != j.standing {
+		j.standing, j.since = standing, now
+	}
+}
+
+func (j *Judge) verdict() Verdict {
+	switch {
+	case j.standing == signal.Degraded:
+		return Verdict{Standing: j.standing}
+	case j.trialFrom != 0:
+		return Verdict{Standing: j.standing, Allowance: j.allowance}
+	}
+	return Verdict{Standing: j.standing, Allowance: Unlimited}
+}

@@ -1,0 +1,88 @@
+package outlier
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"spillway.example/spillway/internal/control/signal"
+)
+
+// Edge is an edge as the tree has last told of it.
+type Edge struct {
+	Name, Zone string
+	signal.Load
+}
+
+// Peers returns the edges in service that one is compared with: the others of its zone, or of the fleet if it is alone there.
+func Peers(self Edge, edges []Edge) []Edge {
+	others := slices.DeleteFunc(slices.Clone(edges), func(e Edge) bool { return e.Name == self.Name || e.Closed })
+	if !slices.ContainsFunc(others, func(e Edge) bool { return e.Zone == self.Zone }) {
+		return others
+	}
+	return slices.DeleteFunc(others, func(e Edge) bool { return e.Zone != self.Zone })
+}
+
+// share is so many viewers who fare badly, of so many.
+type share struct{ bad, of int }
+
+func (s share) ratio() float64 { return float64(s.bad) / float64(max(s.of, 1)) }
+
+func troubledAt(edges ...Edge) (s share) {
+	for _, e := range edges {
+		s.bad, s.of = s.bad+e.Health.Troubled, s.of+e.Health.Watching
+	}
+	return s
+}
+
+// worseThan reports whether an edge's share is clearly above its peers'. Viewers with poor links of their own, and those of
+// a provider that has a fault, are dealt to the edges at random, so the difference must be more than such a deal would make.
+func (s share) worseThan(peers share) bool {
+	if s.bad == 0 || s.ratio() < worseRatio*peers.ratio() {
+		return false
+	}
+	chance := logChoose(s.of, s.bad) + logChoose(peers.of, peers.bad) - logChoose(s.of+peers.of, s.bad+peers.bad) // hypergeometric
+	return peers.bad == 0 || chance < math.Log(byChance)
+}
+
+func logChoose(n, k int) float64 {
+	logFactorial := func(n int) float64 {
+		log, _ := math.Lgamma(float64(n + 1))
+		return log
+	}
+	return logFactorial(n) - logFactorial(k) - logFactorial(n-k)
+}
+
+// hasTurn reports whether an edge is among the fifth of its zone, or the one, that may be left. Degraded edges come first,
+// and then the suspect ones, so that every node finds the same. The rest are in the order of their viewers' trouble.
+func hasTurn(self Edge, peers []Edge) bool {
+	urgency := func(e Edge) float64 {
+		switch e.Health.Standing {
+		case signal.Degraded:
+			return 3
+		case signal.Suspect:
+			return 2
+		}
+		return troubledAt(e).ratio()
+	}
+	ahead, inZone := 0, 1
+	for _, e := range peers {
+		if e.Zone != self.Zone {
+			continue
+		}
+		if inZone++; urgency(e) > 0 && cmp.Or(cmp.Compare(urgency(e), urgency(self)), cmp.Compare(self.Name, e.Name)) > 0 {
+			ahead++
+		}
+	}
+	return ahead < max(inZone/leftOneIn, 1)
+}
+
+// MayLeave reports whether a door should move a viewer who says that its video has stalled at an edge. That also helps
+// the viewers whom only one edge fails to reach, and those of an edge that has too few for a verdict.
+func MayLeave(self Edge, edges []Edge) bool {
+	if self.Health.Standing == signal.Degraded || self.Closed {
+		return true
+	}
+	peers, own := Peers(self, edges), troubledAt(self)
+	return len(peers) > 0 && own.worseThan(troubledAt(peers...)) && hasTurn(self, peers)
+}

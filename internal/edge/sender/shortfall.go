@@ -1,0 +1,68 @@
+package sender
+
+import (
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/liveness"
+	"spillway.example/spillway/internal/edge/outlier"
+)
+
+// This file tells an outlier.Meter how the main picture reaches the viewer.
+
+// noteShortfall takes the share of lost packets that has just been reported, if any has.
+func (tx *Sender) noteShortfall(now mono.Time, main *stream, loss float64, reported bool) {
+	tx.health.shortfall.Note(now, outlier.Look{Waited: tx.waited(now, main), Loss: loss, Reported: reported})
+}
+
+// waited returns how long the viewer has gone without video for a reason that lies at this edge, or on the way from it.
+func (tx *Sender) waited(now mono.Time, main *stream) time.Duration {
+	switch {
+	case tx.unacknowledged(now):
+		return now.Sub(max(tx.acks.Latest, tx.arrival.At))
+	case tx.progress.stopping:
+		return 0
+	case tx.asksAfterLoss(now):
+		return outlier.Stall
+	case main.frames.Skipping() && now.Sub(main.frames.Publication().LiveAt()) < liveness.UnheardFor:
+		return now.Sub(main.served)
+	case !main.video.Idle():
+		return now.Sub(max(main.arrived, main.served))
+	}
+	return min(main.frames.Waited(now), now.Sub(main.served))
+}
+
+// unacknowledged reports whether the viewer is there, and yet does not report on what it has been sent.
+func (tx *Sender) unacknowledged(now mono.Time) bool {
+	conn := tx.receiver.conn
+	return conn != nil && tx.link.Overdue(now) && now.Sub(conn.Heard()) < liveness.UnansweredDoubt
+}
+
+// asksAfterLoss reports whether the viewer has lately lost packets, and been left without a picture.
+func (tx *Sender) asksAfterLoss(now mono.Time) bool {
+	return now < mono.Time(tx.health.brokenTill.Load()) && tx.link.Loss(now) > 0
+}
+
+// LacksFrames reports whether the viewer has probably missed video that no repair will bring, and so needs a keyframe.
+func (tx *Sender) LacksFrames(now mono.Time) bool {
+	main := tx.main()
+	return tx.health.shortfall.LosesFrames() || tx.asksAfterLoss(now) || main.brokenAt > main.key ||
+		tx.unacknowledged(now) && now.Sub(tx.acks.Latest) > liveness.UnansweredDoubt
+}
+
+// CountShortfall adds the viewer to the counts if it is being sent video, and reports whether it has been told to leave. Any goroutine may call it.
+func (tx *Sender) CountShortfall(now mono.Time, counts *outlier.Counts) (leaving bool) {
+	h := &tx.health
+	if leaving = h.leaving.Load(); !leaving && h.frozenAt.Load() != 0 {
+		h.shortfall.Count(now, counts)
+	}
+	return leaving
+}
+
+// NoteDeparture tells the edge how the viewer fared last. It may have been sent nothing for a while before its session ended.
+func (tx *Sender) NoteDeparture(now mono.Time, departed *outlier.Departed) {
+	if h := &tx.health; h.frozenAt.Load() != 0 {
+		h.shortfall.Note(now, outlier.Look{})
+		departed.Add(now, &h.shortfall)
+	}
+}
