@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/sim/simnet"
 )
@@ -19,6 +20,7 @@ func init() {
 	schedules["unwell-edge-comes-back"] = schedule{unwellEdgeComesBack, 4}
 	schedules["unwell-pair"] = schedule{twoEdgesAreUnwell, 4}
 	schedules["unwell-everywhere"] = schedule{faultIsShared, 12}
+	schedules["unwell-for-a-few"] = schedule{edgeFailsAFew, 6}
 	schedules["outlive-unwell-edges"] = schedule{outliveUnwellEdges, 8}
 }
 
@@ -139,6 +141,11 @@ func unwellEdgeComesBack(w *world) {
 		w.failf("the operator is warned of %v", warned)
 	}
 	risked := w.arrive(15, 15*time.Second)
+	for _, v := range risked {
+		v.bearsOut = func(reason string) bool {
+			return v.sessions[0].edge == edge.name && (reason == dial.PacketLoss || reason == dial.LinkTooThin)
+		}
+	}
 	time.Sleep(15 * time.Second)
 	w.expect(risked, 0.3, "was sent to the unwell edge", func(v *watcher) bool { return len(v.sessions) > 0 && v.sessions[0].edge == edge.name })
 	cure()
@@ -152,16 +159,32 @@ func unwellEdgeComesBack(w *world) {
 // twoEdgesAreUnwell has more unwell edges than may be left at a time.
 func twoEdgesAreUnwell(w *world) {
 	crowd, began := w.seatBesideDoors(5, 12), now()
-	w.dropLargePackets(w.edges[:2]...)
+	w.stutter(w.edges[:2]...)
 	time.Sleep(leaveWithin + 2*time.Second)
 	left := map[string]bool{}
-	for _, v := range crowd.where(func(v *watcher) bool { return v.leftItsEdgeIn(since(began)) && !v.stock }) {
+	for _, v := range crowd.where(func(v *watcher) bool { return v.leftItsEdgeIn(since(began)) }) {
 		left[v.edgeAt(began)] = true
 	}
 	if len(left) != 1 {
 		w.failf("viewers have left %v", left)
 	}
 	w.viewers = nil // the promises do not hold at the other edge
+}
+
+// edgeFailsAFew has an edge lose large packets to too few of its viewers for a verdict. They ask a door for another edge.
+func edgeFailsAFew(w *world) {
+	crowd := w.seatBesideDoors(3, 8)
+	edge, began := w.edge(crowd[1].edgeAt(now())), now()
+	own, _ := crowd.split(edge)
+	few := own.where(func(v *watcher) bool { return !v.stock })
+	few = few[:min(len(few), 2)]
+	w.network.TooLarge = func(from, to netip.AddrPort, size int) bool {
+		return size > 900 && from.Addr() == edge.addr && slices.ContainsFunc(few, func(v *watcher) bool { return v.machine.Addr() == to.Addr() })
+	}
+	time.Sleep(2 * leaveWithin)
+	w.keepPicture(few, since(began), resumeWithin)
+	w.expect(crowd, 0, "is at the wrong edge", func(v *watcher) bool { return v.leftItsEdgeIn(since(began)) != slices.Contains(few, v) })
+	w.viewers = crowd.where(func(v *watcher) bool { return !slices.Contains(few, v) }) // the judge knows of no fault that would explain their gap
 }
 
 // faultIsShared has a fault that no move could escape.
@@ -197,7 +220,7 @@ func (w *world) loseToViewers(...*server) (end func()) { return w.loseAtAProvide
 
 // loseAtAProvider loses a part of what is sent to a share of each edge's viewers.
 func (w *world) loseAtAProvider(crowd audience, share float64) (end func()) {
-	loss, behind := between(w, 0.1, 0.2), map[netip.Addr]bool{}
+	loss, behind := between(w, 0.1, 0.45), map[netip.Addr]bool{}
 	w.step("%.0f%% of the viewers lose %.0f%%", 100*share, 100*loss)
 	for _, edge := range w.edges {
 		own, _ := crowd.split(edge)

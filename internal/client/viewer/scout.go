@@ -21,7 +21,7 @@ func (v *Viewer) scout(now mono.Time, refused retry.Offer, lost []string) (first
 		if !ok {
 			continue
 		}
-		v.post(now, offer, func(now mono.Time, asked offered, grant *dial.Grant, err error) {
+		v.post(now, offer, turnOf(offer), func(now mono.Time, asked offered, grant *dial.Grant, err error) {
 			offer.EndScouting()
 			refusal, answered := errors.AsType[*dial.RefusedError](err)
 			switch {

@@ -33,7 +33,8 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 	v.wait.begin(now)
 	v.observer.Asking(now)
 	v.unanswered = append(v.unanswered, now)
-	v.post(now, v.policy.Send(now, door), func(now mono.Time, asked offered, grant *dial.Grant, err error) {
+	offer := v.policy.Send(now, door)
+	v.post(now, offer, turnOf(offer), func(now mono.Time, asked offered, grant *dial.Grant, err error) {
 		i := slices.Index(v.unanswered, asked.At)
 		v.unanswered = slices.Delete(v.unanswered, i, i+1)
 		switch {
@@ -51,14 +52,23 @@ func (v *Viewer) ask(now mono.Time) mono.Time {
 	return now.Add(retry.HedgeAfter)
 }
 
-func (v *Viewer) post(now mono.Time, offer retry.Offer, done func(mono.Time, offered, *dial.Grant, error)) {
+// turnOf returns the parameter by which an offer says that it has waited for its turn, if it has.
+func turnOf(offer retry.Offer) string {
+	if offer.HasTurn() {
+		return "turn=1"
+	}
+	return ""
+}
+
+// post sends an offer, with one more parameter in its query unless that is empty.
+func (v *Viewer) post(now mono.Time, offer retry.Offer, parameter string, done func(mono.Time, offered, *dial.Grant, error)) {
 	mediaLines, lines := v.offeredLines()
 	asked := offered{offer, dial.NewLocal(v.config.Identity), v.sightings(now), lines}
 	asked.local.Overlaps, asked.local.Lines = true, v.config.Lines || v.config.Follow
 	url := v.config.Target.url(offer.Door, v.ticket(), v.resumeAfter(now), asked.named...)
-	if offer.HasTurn() {
+	if parameter != "" {
 		path, query, _ := strings.Cut(url, "?")
-		url = strings.TrimSuffix(path+"?turn=1&"+query, "&")
+		url = strings.TrimSuffix(path+"?"+parameter+"&"+query, "&")
 	}
 	v.driver.Request(now, url, asked.local.Offer(mediaLines), func(now mono.Time, grant *dial.Grant, err error) {
 		done(now, asked, grant, err)

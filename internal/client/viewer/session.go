@@ -68,6 +68,7 @@ type session struct {
 	spoke        mono.Time // when any RTCP last left
 	scratch      []byte
 	missing      []uint16
+	losses       losses
 	arrivals     arrivals // last, since little of it is touched at a time
 }
 
@@ -236,6 +237,7 @@ func (s *session) noteArrival(now mono.Time, ssrc uint32, number uint16) {
 		s.feedbackAt = now.Add(s.interval - now.Sub(s.feedbackAt)%s.interval)
 	}
 	s.arrivals.add(now, ssrc, number)
+	s.losses.note(now, number)
 }
 
 func (s *session) sendArrivals(now mono.Time) {

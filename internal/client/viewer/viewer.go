@@ -87,6 +87,7 @@ type Viewer struct {
 	successor *session // the session that is taking over from current, which is draining or silent
 	wait      wait
 	lastWord  lastWord
+	stalls    stalls
 	// lastRefusal is the latest since a session was granted. It says more than a later door that does not answer.
 	lastRefusal error
 	barred      error // why there will be no successor to current
@@ -153,7 +154,7 @@ func (v *Viewer) Tick(now mono.Time) mono.Time {
 	if v.lastWord.err != nil {
 		next = min(next, v.lastWord.at)
 	}
-	return min(next, v.explain(now))
+	return min(next, v.askIfStalled(now), v.explain(now))
 }
 
 // Doors returns the front doors that the viewer knows of.

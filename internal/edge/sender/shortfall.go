@@ -62,7 +62,7 @@ func (tx *Sender) CountShortfall(now mono.Time, counts *outlier.Counts) (leaving
 // NoteDeparture tells the edge how the viewer fared last. It may have been sent nothing for a while before its session ended.
 func (tx *Sender) NoteDeparture(now mono.Time, departed *outlier.Departed) {
 	if h := &tx.health; h.frozenAt.Load() != 0 {
-		h.shortfall.Note(now, outlier.Look{})
-		departed.Add(now, &h.shortfall)
+		loss, reported := tx.link.TakeReported()
+		departed.Add(now, &h.shortfall, outlier.Look{Loss: loss, Reported: reported})
 	}
 }

@@ -1,5 +1,7 @@
 // A viewer is promised a picture or a reason within 3 s. The Go client has the same rules, in internal/client/viewer/reason.go.
 export const EXPLAIN_MS = 2800;
+// Video that has made no frame for this long, while it loses packets, has stalled. See internal/client/viewer/stalled.go.
+const STALLED_MS = 2000;
 // A link's rate is judged over this long or more, and is too thin below a share of the lowest layers', which vary.
 const THIN_SPAN_MS = 1000;
 const THIN_SHARE = 0.9;
@@ -79,6 +81,14 @@ export class Progress {
    */
   tooLossy(now) {
     return this.#lossy && now - this.#progressedAt >= EXPLAIN_MS && now - (this.#backlog?.until ?? -Infinity) <= IDLE_MS;
+  }
+
+  /**
+   * Whether it is time to ask a door for another edge. A silent sender loses no packets, and so stalls nothing.
+   * @param {number} now ms
+   */
+  stalled(now) {
+    return this.#lossy && now - this.#progressedAt >= STALLED_MS;
   }
 }
 

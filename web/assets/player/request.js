@@ -32,6 +32,7 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r
  * @property {string} [avoid] the same, for one that has not
  * @property {string} [from] the backup edge to which that session had migrated
  * @property {string} [replaces] that session's id, to keep its seat
+ * @property {boolean} [stalled] that session's video has stalled, and the door is to decide whether another edge would do better
  * @property {string} [edge] the one to try first
  * @property {number} [playoutDelay] in ms, if the site fixes it
  */
@@ -47,7 +48,7 @@ function ageOf(last) {
  * @param {StreamChoice[]} choices
  * @param {Placement} placement
  */
-export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, edge, playoutDelay }) {
+export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, stalled, edge, playoutDelay }) {
   const query = new URLSearchParams({
     streams: choices.map((choice) => choice.name).join(),
     layer: choices.map((choice) => choice.layer).join(),
@@ -65,6 +66,7 @@ export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, e
   else if (edge) query.set('edge', edge);
   if (from) query.set('from', from);
   if (replaces) query.set('replaces', replaces);
+  if (stalled) query.set('stalled', '1');
   if (playoutDelay !== undefined) query.set('playout-delay', `${playoutDelay}ms`);
   return `/whep/${encodeURIComponent(broadcast)}?${query}`;
 }

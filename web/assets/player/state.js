@@ -29,7 +29,7 @@ export function summaryOf({ state, main, quality, languages, sound, refusal, ses
   return JSON.stringify([state, main, quality, languages.current, languages.all, sound.muted, sound.volume, refusal?.reason, refusal?.waitMs, session?.edge, states, !!behindLive]);
 }
 
-/** @typedef {'join' | 'lost' | 'drain' | 'lineup' | 'false-start'} Cause */
+/** @typedef {'join' | 'lost' | 'drain' | 'lineup' | 'false-start' | 'stalled'} Cause */
 
 /**
  * Returns why the viewer needs a new session, if it does.

@@ -10,6 +10,7 @@ import { Lineup } from './lineup.js';
 import { Session } from './session.js';
 import { Sound } from './sound.js';
 import { Stage } from './stage.js';
+import { Stalls } from './stalls.js';
 import { causeOf, stateOf, summaryOf } from './state.js';
 import { Wait } from './wait.js';
 import { LAYERS, Wishes } from './wishes.js';
@@ -43,6 +44,7 @@ export class Viewer extends EventTarget {
   /** Paces what the doors' policy for offers does not: looks at a broadcast that is not live, and the browser's own errors. */
   #backoff = new Backoff();
   #wait = new Wait();
+  #stalls = new Stalls();
   #refusal = lackOfWebRTC();
   /** The session that is being opened. @type {Session | undefined} */
   #next;
@@ -199,7 +201,7 @@ export class Viewer extends EventTarget {
     if (this.pictures.some((picture) => picture.cursor !== undefined)) this.firstPictureMs ??= now - this.#startedAt;
     this.#played ||= this.firstPictureMs !== undefined || !!this.session?.lines.some((line) => line.sounding);
     this.#lineup.hear(now, this.session?.connection.alive ? this.session : undefined);
-    const cause = causeOf(now, this.#stage, this.#lineup, this.#restarted);
+    const cause = causeOf(now, this.#stage, this.#lineup, this.#restarted) ?? this.#stalls.cause(now, this.#played && this.session, this.#opening);
     if (cause) {
       if (this.#opening) this.#wait.begin(now);
       if (this.#mayOpen(now)) this.#open(now, cause);
@@ -240,7 +242,7 @@ export class Viewer extends EventTarget {
       this.#refusal = undefined;
     } catch (error) {
       const refusal = Refusal.from(error, 'browser');
-      this.#refused(refusal);
+      if (cause !== 'stalled') this.#refused(refusal); // the session goes on
       if (this.#next === undefined || !refusal.passing) this.#backoff.failed(performance.now(), refusal.retryAfterMs);
     }
     this.#next = undefined;
@@ -256,17 +258,19 @@ export class Viewer extends EventTarget {
   /** @param {import('./state.js').Cause} cause */
   async #replaceSession(cause) {
     const old = this.session;
-    const moving = cause === 'lost' || cause === 'drain';
+    const stalled = cause === 'stalled';
+    const moving = cause === 'lost' || cause === 'drain' || stalled;
     const askedAt = performance.now();
     if (moving && !this.#refusal) this.doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
     this.#announce(askedAt); // so that new pictures are laid out, and the offer can give their size
-    const choices = this.#wishes.choices(askedAt);
+    const choices = this.#wishes.choices(askedAt).map((choice) => (stalled ? { ...choice, playing: false } : choice));
     const session = (this.#next = await Session.create(this.doors, choices, Math.min(this.#wait.since, askedAt)));
-    const wanted = () => !this.#pageHidden && !this.#replay && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost);
+    const wanted = () => !this.#pageHidden && !this.#replay && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost) &&
+      (!stalled || !!old?.progress.stalled(performance.now()));
     try {
       const { broadcast, edge, playoutDelay } = this.#options;
-      await session.request(broadcast, { ...(old?.placementOfNext(moving, this.#played) ?? { edge }), playoutDelay }, { wanted, refused: (refusal) => this.#refused(refusal) });
+      await session.request(broadcast, { ...(old?.placementOfNext(moving, this.#played) ?? { edge }), stalled, playoutDelay }, { wanted, refused: (refusal) => stalled || this.#refused(refusal) });
       this.#wait.answer(performance.now());
       const mayWake = cause === 'lost' && old?.connection.heard && !old.connection.ended;
       // Connecting takes at least as long as the offer did.
@@ -275,7 +279,7 @@ export class Viewer extends EventTarget {
       await session.connection.start(old?.connection);
       if (mayWake) await session.connection.handshake(wanted);
       if (!wanted()) return;
-      if (old?.connection.lost) this.#stage.retire(old);
+      if (old && (old.connection.lost || stalled)) this.#stage.retire(old);
       this.#stage.add(session);
       this.#restarted = cause === 'false-start';
       if (moving && !old?.left) this.moves++;

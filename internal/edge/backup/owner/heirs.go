@@ -1,5 +1,26 @@
 package owner
 
+import (
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup/budget"
+)
+
+// SetHurried says whether the edge's sessions are about to leave it. The Owner may be nil, and any goroutine may call it.
+func (o *Owner) SetHurried(hurried bool) {
+	if o != nil {
+		o.hurried.Store(hurried)
+	}
+}
+
+// restUntil returns how long the backup of a pact that has failed is left alone. An edge in a hurry may itself be
+// the one that answers only now and then, and needs its backups whenever it reaches them.
+func (o *Owner) restUntil(failed *pact) mono.Time {
+	if o.hurried.Load() {
+		return 0
+	}
+	return failed.openedAt.Add(budget.PactInterval)
+}
+
 // Heirs names the session's other edges, and first the one that a hand-over would go to. It returns nil if none would take it.
 func (c *Cover) Heirs() (names []string) {
 	owned := c.owned()

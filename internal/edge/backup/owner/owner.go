@@ -39,6 +39,7 @@ type Owner struct {
 	sessions   map[string]*session
 	sweepAt    mono.Time // when to look over all the sessions' backups
 	handedOver atomic.Int64
+	hurried    atomic.Bool
 }
 
 // New returns an Owner without sessions. It must be told of each of the peers with Add.
