@@ -28,6 +28,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value }} viewers of {{ $labels.instance }} have a frozen picture."
+      # The fleet may take the edge back within seconds, and its fault may return.
+      - alert: SpillwayEdgeDegraded
+        expr: max_over_time(spillway_edge_degraded[5m]) == 1
+        labels: {severity: warn}
+        annotations:
+          summary: "Viewers of {{ $labels.instance }} have fared clearly worse than those of other edges."
       - alert: SpillwayLowestLayerTooHigh
         expr: sum(spillway_viewers_too_thin) >= 5 and sum(spillway_viewers_too_thin) / sum(spillway_viewers) > 0.05
         for: 15s

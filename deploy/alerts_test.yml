@@ -263,6 +263,19 @@ tests:
           - exp_labels: {severity: warn, instance: a, stream: cup/game, priority: "1", layer: "0"}
             exp_annotations: {summary: The standby of cup/game loses frames on its uplink to a. Viewers do not get it now.}
 
+  - name: an edge that has been degraded warns for some minutes
+    interval: 5s
+    input_series:
+      - {series: 'spillway_edge_degraded{instance="a"}', values: 0 1 1 0x80}
+      - {series: 'spillway_edge_degraded{instance="b"}', values: 0x83}
+    alert_rule_test:
+      - alertname: SpillwayEdgeDegraded
+        eval_time: 60s
+        exp_alerts:
+          - exp_labels: {severity: warn, instance: a}
+            exp_annotations: {summary: Viewers of a have fared clearly worse than those of other edges.}
+      - {alertname: SpillwayEdgeDegraded, eval_time: 6m}
+
   - name: an edge that is slow to start viewers warns while it has any, and a busy relay warns
     interval: 5s
     input_series:

@@ -178,6 +178,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Going to scale](scale.md)
 - [The whole event, with each audience on its edge's machine](whole-event.md)
 - [What half an hour of churn showed](soak.md)
+- [Leaving an edge that is unwell but alive](unwell-edges.md)
+- [Going home, and to new edges](going-home.md)
 - [Breaking the fleet on purpose](fault-campaign.md)
 - [Real browsers under random faults](browser-faults.md)
 - [An audit from outside](audit.md)

@@ -69,11 +69,16 @@ func (e *Edge) reviewStanding(now mono.Time) {
 	s, decided := &e.standing, e.control.decided()
 	self, edges := e.amongOthers()
 	var counts outlier.Counts
+	var suffering []*viewer
 	movable := map[string]int{}
 	for _, v := range e.control.viewers {
-		if leaving := v.sender.CountShortfall(now, &counts); leaving {
+		before := counts.Suffering
+		switch leaving := v.sender.CountShortfall(now, &counts); {
+		case leaving:
 			self.Viewers--
-		} else if v.mayBeMoved(now) {
+		case counts.Suffering > before:
+			suffering = append(suffering, v)
+		case v.mayBeMoved(now):
 			movable[v.entry.home]++
 		}
 	}
@@ -93,7 +98,14 @@ func (e *Edge) reviewStanding(now mono.Time) {
 	}
 	if report.Standing == signal.Degraded {
 		e.evacuateSome()
-	} else if s.leaving = 0; !e.draining.Load() {
+		return
+	}
+	if self.Health = report.Health; len(suffering) > 0 && outlier.MayLeave(self, edges) {
+		for _, v := range suffering[:min(len(suffering), int(overload.Interval/drainGap))] {
+			v.session.Do(v.endIfUnreached)
+		}
+	}
+	if s.leaving = 0; !e.draining.Load() {
 		e.moveSome(now, s.mover.Step(now, self, movable, edges, e.manyStreams != nil && e.manyStreams()))
 	}
 }
@@ -159,6 +171,13 @@ func (v *viewer) moveOn(now mono.Time) {
 	if v.departure.stage == staying && flows && v.cover.CanAskAgain(now) && !v.cover.HandOverPlanned() && !v.sender.LacksFrames(now) {
 		v.edge.standing.moved.Add(1)
 		v.departAnew(now)
+	}
+}
+
+// endIfUnreached has a viewer ask for another edge if it would have, had it known that its media is being lost.
+func (v *viewer) endIfUnreached(now mono.Time) {
+	if v.state == serving && v.cover.CanAskAgain(now) && v.edge.seekers.room.Load() > 0 && v.sender.GetsOnlyHeartbeats(now) {
+		v.session.Close()
 	}
 }
 

@@ -31,8 +31,7 @@ func standingWarnings(health signal.Health) []string {
 }
 
 func (s series) standing(stats edge.Stats) {
-	standing := stats.Health.Standing
-	s.gauge("edge_degraded", "1 while the edge's viewers fare clearly worse than those of its peers, or it is avoided for that.", oneIf(standing == signal.Suspect || standing == signal.Degraded))
+	s.gauge("edge_degraded", "1 from when the edge's viewers fare clearly worse than those of its peers, until it has passed its trial.", oneIf(stats.Health.Standing != signal.Well))
 	s.gauge("viewers_troubled", "Viewers whose video has lately been late or lost between the edge and them.", float64(stats.Health.Troubled))
 	s.counter("rebalanced_viewers_total", "Viewers who were asked to move to their own zone, or to an edge that lacked its share.", uint64(stats.Rebalanced))
 }

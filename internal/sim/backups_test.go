@@ -112,9 +112,10 @@ func (w *world) pauseFleet(crowd audience, length time.Duration) {
 }
 
 // migrateEdgeStutters has a busy machine stop an edge again and again, for longer than a lease. Its backups learn to wait.
+// The other edges have too few viewers for it to be found degraded.
 func migrateEdgeStutters(w *world) {
 	w.startMigrating(between(w, 2, 4))
-	crowd := w.seatMixed(12).where(isStock)
+	crowd := slices.Concat(w.seatOn(w.edges[0], 6), w.seatOn(w.edges[1], 2))
 	edge, began := w.edge(crowd[0].edgeAt(now())), now()
 	for stall := 220 * time.Millisecond; now() < began+10*time.Second; stall = between(w, 100*time.Millisecond, 700*time.Millisecond) {
 		resume := w.pause(edge)

@@ -103,6 +103,7 @@ const videoGap, audioGap, bystanderGap = groupLength + 600*time.Millisecond, 500
 
 // migrateOwnerFails takes an edge away, and brings it back at any time after its backups have taken over.
 func migrateOwnerFails(w *world) {
+	w.pinned = true
 	w.startMigrating(between(w, 2, 5))
 	crowd := w.seatMixed(12)
 	edge, began := w.edge(crowd[0].edgeAt(now())), now()

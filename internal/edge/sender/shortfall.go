@@ -17,9 +17,9 @@ func (tx *Sender) noteShortfall(now mono.Time, main *stream, loss float64, repor
 
 // waited returns how long the viewer has gone without video for a reason that lies at this edge, or on the way from it.
 func (tx *Sender) waited(now mono.Time, main *stream) time.Duration {
-	switch {
-	case tx.unacknowledged(now):
-		return now.Sub(max(tx.acks.Latest, tx.arrival.At))
+	switch unacknowledged := tx.unacknowledgedFor(now); {
+	case unacknowledged > 0:
+		return unacknowledged
 	case tx.progress.stopping:
 		return 0
 	case tx.asksAfterLoss(now):
@@ -32,10 +32,21 @@ func (tx *Sender) waited(now mono.Time, main *stream) time.Duration {
 	return min(main.frames.Waited(now), now.Sub(main.served))
 }
 
-// unacknowledged reports whether the viewer is there, and yet does not report on what it has been sent.
-func (tx *Sender) unacknowledged(now mono.Time) bool {
-	conn := tx.receiver.conn
-	return conn != nil && tx.link.Overdue(now) && now.Sub(conn.Heard()) < liveness.UnansweredDoubt
+// unacknowledgedFor returns for how long the viewer has been there, and yet has not reported on what it was sent. It is zero if no report is overdue.
+func (tx *Sender) unacknowledgedFor(now mono.Time) time.Duration {
+	switch conn, began := tx.receiver.conn, tx.main().opening.began; {
+	case conn == nil || now.Sub(conn.Heard()) >= liveness.UnansweredDoubt:
+	case tx.link.Overdue(now):
+		return now.Sub(tx.acks.Latest)
+	case tx.acks.Count == 0 && tx.browser && tx.Numbered() && began != 0 && !tx.demand.migrating.Load():
+		return max(now.Sub(began)-liveness.UnansweredDoubt, 0) // its round trip is not known yet
+	}
+	return 0
+}
+
+// GetsOnlyHeartbeats reports whether a viewer that used to get its media has long had none of it. It cannot tell that from a silent sender.
+func (tx *Sender) GetsOnlyHeartbeats(now mono.Time) bool {
+	return tx.acks.Regular() && tx.unacknowledgedFor(now) > liveness.UnansweredAlone
 }
 
 // asksAfterLoss reports whether the viewer has lately lost packets, and been left without a picture.
@@ -46,8 +57,7 @@ func (tx *Sender) asksAfterLoss(now mono.Time) bool {
 // LacksFrames reports whether the viewer has probably missed video that no repair will bring, and so needs a keyframe.
 func (tx *Sender) LacksFrames(now mono.Time) bool {
 	main := tx.main()
-	return tx.health.shortfall.LosesFrames() || tx.asksAfterLoss(now) || main.brokenAt > main.key ||
-		tx.unacknowledged(now) && now.Sub(tx.acks.Latest) > liveness.UnansweredDoubt
+	return tx.health.shortfall.LosesFrames() || tx.asksAfterLoss(now) || main.brokenAt > main.key || tx.unacknowledgedFor(now) > liveness.UnansweredDoubt
 }
 
 // CountShortfall adds the viewer to the counts if it is being sent video, and reports whether it has been told to leave. Any goroutine may call it.
