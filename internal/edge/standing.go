@@ -30,6 +30,7 @@ type standing struct {
 	report   atomic.Pointer[healthReport]
 	drain    atomic.Pointer[balance.Drain] // nil until a drain begins
 	moved    atomic.Int64                  // viewers who have been asked to go home, or to an emptier edge
+	since    atomic.Int64                  // when its standing last changed
 	departed outlier.Departed
 
 	// The rest belongs to the control loop.
@@ -54,8 +55,9 @@ func (s *standing) degraded() bool { return s.report.Load().Standing == signal.D
 
 // describe adds the edge's health to its load.
 func (s *standing) describe(load *signal.Load) {
-	report := s.report.Load()
-	load.Health, load.Doubted = report.Health, load.Doubted || load.Viewers >= report.allowance
+	if report := s.report.Load(); report != nil {
+		load.Health, load.Doubted = report.Health, load.Doubted || load.Viewers >= report.allowance
+	}
 }
 
 // amongOthers returns the edge as the others hear of it, and them.
@@ -85,15 +87,20 @@ func (e *Edge) reviewStanding(now mono.Time) {
 	if s.departed.Count(now, &counts); self.Health.Standing != signal.Well {
 		counts.Unconnected = e.overdueOffers(now)
 	}
+	stalled := e.control.sample.Span >= outlier.Stall
+	if stalled {
+		s.judge.NoteStall(now)
+	}
 	verdict := s.judge.Step(now, self, counts, edges)
 	e.covers.SavesKeyframes.Store(verdict.SavesKeyframes)
 	e.backups.Owner().SetHurried(verdict.SavesKeyframes || verdict.Standing == signal.Degraded)
 	report := healthReport{signal.Health{Standing: verdict.Standing, Watching: counts.Watching, Troubled: counts.Troubled, Size: e.seats}, verdict.Allowance}
 	report.Welcomes, report.Settled = s.host.Step(now, self.Load, balance.Condition{
-		Flawed: e.control.sample.Span >= outlier.Stall || verdict.Standing == signal.Suspect || verdict.Standing == signal.Degraded || e.lastChoice(now),
+		Flawed: stalled || verdict.Standing == signal.Suspect || verdict.Standing == signal.Degraded || e.lastChoice(now),
 		Busy:   max(decided.PathBusy, decided.ProcessorBusy), Joins: decided.Joins, Allowance: verdict.Allowance,
 	})
 	if was := s.report.Swap(&report); was.Standing != report.Standing {
+		s.since.Store(int64(now))
 		e.log.Warn("the edge's standing changed", "standing", report.Standing, "viewers", counts.Watching, "suffering", counts.Suffering)
 	}
 	if report.Standing == signal.Degraded {
@@ -192,7 +199,9 @@ func (v *viewer) flee(now mono.Time) {
 	}
 	broken := v.sender.LacksFrames(now)
 	planned := v.cover.Evacuate(now, broken, now.Add(outlier.LeaveWithin))
-	if planned && now.Sub(d.fledAt) < handOverWithin || !v.cover.CanAskAgain(now) {
+	arrival := v.sender.Arrival()
+	sentBack := arrival.Moved && arrival.At > mono.Time(v.edge.standing.since.Load()) // no other edge would have it
+	if planned && now.Sub(d.fledAt) < handOverWithin || sentBack || !v.cover.CanAskAgain(now) {
 		return
 	}
 	switch d.seeking = d.seeking || v.edge.seekers.join(); {

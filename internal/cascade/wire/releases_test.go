@@ -39,8 +39,9 @@ func eachField(path string, v reflect.Value, visit func(path string, v reflect.V
 
 // fill gives every field of a message a random value, and every list one item.
 func fill[T any](message T, random *rand.Rand) T {
-	eachField("", reflect.ValueOf(message), func(_ string, v reflect.Value) {
+	eachField("", reflect.ValueOf(message), func(path string, v reflect.Value) {
 		switch n := 1 + random.Int64N(5000); {
+		case strings.HasSuffix(path, ".Unknown"): // a later release would read it as its own fields
 		case v.Kind() == reflect.Slice:
 			v.Set(reflect.MakeSlice(v.Type(), 1, 1))
 		case v.Kind() == reflect.Bool:

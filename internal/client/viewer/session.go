@@ -42,6 +42,7 @@ type session struct {
 	lines    lines
 	bytes    uint64
 	source   transport.Candidate // of the last packet that was not STUN
+	sourceAt mono.Time           // when that last changed
 
 	door           string // that granted it
 	offerTook      time.Duration
@@ -113,7 +114,7 @@ func (s *session) presentEdge() string {
 func (s *session) Receive(now mono.Time, from transport.Candidate, datagram []byte) {
 	if transport.Classify(datagram) != transport.KindSTUN {
 		if from != s.source { // a migration to an earlier edge changes the source, and not the path
-			s.source, s.watchdog.Pictureless = from, s.hadVideo
+			s.source, s.sourceAt, s.watchdog.Pictureless = from, now, s.hadVideo
 		}
 		s.peer.Receive(now, from, datagram)
 		return

@@ -43,6 +43,9 @@ func (s *session) stalledAt() mono.Time {
 	for t := range s.pictures() {
 		progressed, lossy = max(progressed, t.progressed), lossy || t.backlog.lossy
 	}
+	if s.sourceAt > progressed { // it has migrated, and may have to wait for a keyframe
+		progressed = s.sourceAt.Add(stalledAfter)
+	}
 	if !s.connected || s.edge == "" || !lossy && s.losses.at < progressed.Add(stalledAfter/2) {
 		return mono.Never
 	}

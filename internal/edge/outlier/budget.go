@@ -46,6 +46,8 @@ const (
 	leftOneIn = 5
 	// claimTime is how long an edge is suspect first. Of two that become so together, each has then heard of the other.
 	claimTime = 2 * loadsTakeUpTo
+	// aftermath is how long viewers may suffer from one stall: they may miss a group of frames, and count for a while after that.
+	aftermath = 5*Stall + suffersFor
 	// The hold doubles with each verdict that follows the last within longestHold of the edge being well again.
 	longestHold = 16 * firstHold
 	// A trial begins with firstAllowance viewers. That doubles each time that they have fared well for trialStep.

@@ -13,14 +13,16 @@ import (
 //
 // A trial that fails makes the edge suspect again, and one that is no longer suspect goes back to where it was.
 type Judge struct {
-	standing   signal.Standing
-	since      mono.Time     // when it took that standing; for a suspect, when it last had to wait its turn
-	hold       time.Duration // of its latest verdict
-	trialFrom  mono.Time     // zero unless it has yet to pass a trial
-	steppedAt  mono.Time     // when the allowance last grew, or was last in doubt
-	allowance  int
-	alarmedAt  mono.Time // when most viewers last began to be troubled
-	savesUntil mono.Time
+	standing     signal.Standing
+	since        mono.Time     // when it took that standing; for a suspect, when it last had to wait its turn
+	hold         time.Duration // of its latest verdict
+	trialFrom    mono.Time     // zero unless it has yet to pass a trial
+	steppedAt    mono.Time     // when the allowance last grew, or was last in doubt
+	allowance    int
+	alarmedAt    mono.Time // when most viewers last began to be troubled
+	stalledAt    mono.Time // when the process last stood still
+	excusedUntil mono.Time
+	savesUntil   mono.Time
 }
 
 // Verdict is what an edge is to do.
@@ -36,11 +38,22 @@ type Verdict struct {
 // Unlimited is the Allowance of an edge that is well.
 const Unlimited = 1 << 30
 
+// NoteStall says that the edge's process has just stood still. One hiccup is excused, with the burst that follows it. The next is not.
+func (j *Judge) NoteStall(now mono.Time) {
+	if j.excusedUntil = 0; j.trialFrom == 0 && (j.stalledAt == 0 || now.Sub(j.stalledAt) > firstHold) {
+		j.excusedUntil = now.Add(aftermath)
+	}
+	j.stalledAt = now
+}
+
 // Step takes the edge's own load and counts, and all that it knows of the others.
 func (j *Judge) Step(now mono.Time, self Edge, own Counts, edges []Edge) Verdict {
 	peers := Peers(self, edges)
 	if self.Health.Standing = j.standing; j.trialFrom != 0 {
 		own.Watching, own.Troubled, own.Suffering = own.Watching+own.Unconnected, own.Troubled+own.Unconnected, own.Suffering+own.Unconnected
+	}
+	if now < j.excusedUntil {
+		own.Troubled, own.Suffering = 0, 0
 	}
 	if (j.alarmedAt == 0 || now.Sub(j.alarmedAt) > firstHold) && j.standing != signal.Degraded && j.isWorse(self, share{own.Troubled, own.Watching}, peers) {
 		j.alarmedAt, j.savesUntil = now, now.Add(sufferingFrom)
@@ -66,8 +79,8 @@ func (j *Judge) decide(now mono.Time, self Edge, own Counts, peers []Edge) Verdi
 	return j.verdict()
 }
 
-// isWorse reports whether most of the edge's viewers suffer, and clearly more than elsewhere. An edge on trial has to prove itself,
-// so any majority will do. One that is short because it has far more viewers than its peers is only full: they would fare no better with those.
+// isWorse reports whether at least half of the edge's viewers suffer, and clearly more than elsewhere. An edge on trial has to prove itself,
+// so however few will do. One that is short because it has far more viewers than its peers is only full: they would fare no better with those.
 func (j *Judge) isWorse(self Edge, suffering share, peers []Edge) bool {
 	others, room := troubledAt(peers...), 0
 	for _, e := range peers {
@@ -76,7 +89,7 @@ func (j *Judge) isWorse(self Edge, suffering share, peers []Edge) bool {
 		}
 	}
 	switch {
-	case 2*suffering.bad <= suffering.of, others.of < leastViewers, room == 0:
+	case suffering.bad == 0, 2*suffering.bad < suffering.of, others.of < leastViewers, room == 0:
 		return false
 	case self.Short && self.Viewers*len(peers) > 2*others.of:
 		return false

@@ -65,7 +65,7 @@ func (o *Owner) records(peers []*peer.Peer) (backups []*backupPeer) {
 // Publish lets shards see what has changed about a peer, and reports whether anything has.
 func (o *Owner) Publish(now mono.Time, of *peer.Peer) (changed bool) {
 	p := o.backups[of.Index]
-	view := peerView{process: p.Process, usable: p.MayBackUp(now), serving: p.Condition.Serving, extends: p.Extends, silent: p.Silent(), far: p.Process != 0 && p.RoundTrip > budget.NearRoundTrip}
+	view := peerView{process: p.Process, usable: o.usable(now, p), serving: p.Condition.Serving, extends: p.Extends, silent: p.Silent(), far: p.Process != 0 && p.RoundTrip > budget.NearRoundTrip}
 	if t := p.pact; t != nil {
 		t.winnable.Store(p.CouldWin(t.arbiters))
 		t.verdictTime.Store(int64(t.panel.VerdictTime()))

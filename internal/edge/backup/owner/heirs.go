@@ -12,13 +12,13 @@ func (o *Owner) SetHurried(hurried bool) {
 	}
 }
 
-// restUntil returns how long the backup of a pact that has failed is left alone. An edge in a hurry may itself be
-// the one that answers only now and then, and needs its backups whenever it reaches them.
-func (o *Owner) restUntil(failed *pact) mono.Time {
+// usable reports whether sessions may turn to a peer. One whose pact has just failed gets no other for a while, but a hand-over needs none.
+// An edge in a hurry may itself be the one that answers only now and then, and must use its backups whenever it reaches them.
+func (o *Owner) usable(now mono.Time, p *backupPeer) bool {
 	if o.hurried.Load() {
-		return 0
+		now = now.Add(budget.PactInterval)
 	}
-	return failed.openedAt.Add(budget.PactInterval)
+	return p.MayBackUp(now)
 }
 
 // Heirs names the session's other edges, and first the one that a hand-over would go to. It returns nil if none would take it.

@@ -109,7 +109,7 @@ func (p *backupPeer) defendPact(now mono.Time) mono.Time {
 	o, t := p.owner, p.pact
 	winner, next := t.panel.Press(now, o.loop.Clock.After(t.renewedAt, t.patience), t.id, o.config.Process)
 	if winner == o.config.Process && p.side.State() == lease.Open {
-		p.LostPact(now, o.restUntil(t))
+		p.LostPact(now, t.openedAt.Add(budget.PactInterval))
 		p.newsUntil = now.Add(budget.NewsTime)
 		o.config.Log.Info("a backup edge does not answer; its sessions turn to their next", "backup", p.Name, "sessions", t.size())
 	}
