@@ -92,7 +92,7 @@ func (e *Edge) reviewStanding(now mono.Time) {
 		s.judge.NoteStall(now)
 	}
 	verdict := s.judge.Step(now, self, counts, edges)
-	e.covers.SavesKeyframes.Store(verdict.SavesKeyframes)
+	e.SavesKeyframes.Store(verdict.SavesKeyframes)
 	e.backups.Owner().SetHurried(verdict.SavesKeyframes || verdict.Standing == signal.Degraded)
 	report := healthReport{signal.Health{Standing: verdict.Standing, Watching: counts.Watching, Troubled: counts.Troubled, Size: e.seats}, verdict.Allowance}
 	report.Welcomes, report.Settled = s.host.Step(now, self.Load, balance.Condition{

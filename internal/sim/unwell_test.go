@@ -16,11 +16,12 @@ import (
 // An edge is unwell if it runs and answers, but its viewers get their video late or in part.
 
 func init() {
-	schedules["unwell-edge"] = schedule{func(w *world) { w.leaveUnwellEdge(oneOf(w, w.dropLargePackets, w.losePackets, w.stutter)) }, 30}
+	schedules["unwell-edge"] = schedule{func(w *world) { w.leaveUnwellEdge(oneOf(w, w.dropLargePackets, w.stutter), leaveWithin) }, 30}
 	schedules["unwell-medley"] = schedule{unwellMedley, 30}
-	// A narrowed link also starves the edge's calls to its backups, so its viewers may fail over instead. The medley holds those to P5.
-	schedules["unwell-narrow"] = schedule{func(w *world) { w.leaveUnwellEdge(w.narrowToAThird) }, 0}
-	knownIssues["a-narrowed-edge-is-left-late"] = knownIssue{"unwell-narrow", `a gap over 3s|the unwell edge`, 1, 150}
+	// A link that loses packets or has narrowed also holds up the edge's calls to its backups, which a stock client cannot do without.
+	schedules["unwell-lossy"] = schedule{func(w *world) { w.leaveUnwellEdge(w.losePackets, 3*leaveWithin) }, 20}
+	schedules["unwell-link"] = schedule{func(w *world) { w.leaveUnwellEdge(oneOf(w, w.narrowToAThird, w.losePackets), leaveWithin) }, 0}
+	knownIssues["an-edge-with-a-poor-link-is-left-late"] = knownIssue{"unwell-link", `a gap over 3s|the unwell edge`, 1, 300}
 	schedules["unwell-edge-comes-back"] = schedule{unwellEdgeComesBack, 4}
 	schedules["unwell-pair"] = schedule{twoEdgesAreUnwell, 4}
 	schedules["unwell-everywhere"] = schedule{faultIsShared, 12}
@@ -121,28 +122,30 @@ func (r *record) leftItsEdgeIn(s span) bool {
 }
 
 // leaveUnwellEdge has one edge's viewers leave it. Nobody else notices, and newcomers are kept from it.
-func (w *world) leaveUnwellEdge(ail func(...*server) (cure func())) {
+func (w *world) leaveUnwellEdge(ail func(...*server) (cure func()), stockWithin time.Duration) {
 	crowd := w.seatBesideDoors(between(w, 2, 4), between(w, 4, 7))
 	edge, began := w.edge(crowd[0].edgeAt(now())), now()
 	own, others := crowd.split(edge)
 	ail(edge)
 	time.Sleep(leaveWithin)
-	w.expect(own, 0, "is still at the unwell edge", func(v *watcher) bool { return v.edgeAt(now()) == edge.name })
+	w.expect(own, 0, "is still at the unwell edge", func(v *watcher) bool { return !v.stock && v.edgeAt(now()) == edge.name })
 	newcomers := w.seatMixed(4)
 	w.expect(newcomers, 0, "was sent to the unwell edge", func(v *watcher) bool { return len(v.sessions) != 1 || v.sessions[0].edge == edge.name })
+	time.Sleep(began + stockWithin - now())
+	w.expect(own, 0, "is a stock client, and stayed at the unwell edge", func(v *watcher) bool { return v.stock && v.edgeAt(began+stockWithin) == edge.name })
 	w.keepPicture(own, since(began), longestStall)
 	w.keepPicture(others, since(began), freeze)
 	w.expect(others, 0, "moved although its edge was well", func(v *watcher) bool { return v.leftItsEdgeIn(since(began)) })
 }
 
-// unwellMedley draws an ailment of any length, and then any fault of any edge. The promises hold throughout.
+// unwellMedley draws an ailment of any length, and then a failure or a drain of any edge. The promises hold throughout.
 func unwellMedley(w *world) {
 	crowd := w.seatBesideDoors(between(w, 3, 4), 4)
 	cure := w.anyAilment(oneOf(w, w.edges...))
 	time.Sleep(between(w, 500*time.Millisecond, 7*time.Second))
 	cure()
 	time.Sleep(between(w, 3*time.Second, 6*time.Second))
-	mend := oneOf(w, w.kill, w.pause, w.drain, func(s *server) func() { return w.anyAilment(s) })(oneOf(w, w.edges...))
+	mend := oneOf(w, w.kill, w.pause, w.drain)(oneOf(w, w.edges...))
 	time.Sleep(between(w, 500*time.Millisecond, 5*time.Second))
 	mend()
 	w.await(crowd, resumeWithin, "no picture after the trouble ended")

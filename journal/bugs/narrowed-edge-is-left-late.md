@@ -1,4 +1,4 @@
-# A narrowed edge is left late
+# An edge with a poor link is left late
 
 Ids: none
 
@@ -7,10 +7,11 @@ State: open
 Found by: [the schedules of unwell edges](../unwell-edges.md)
 
 **How it showed.** An edge's link fell to between 30 and 50% of its load, with four to seven viewers. In about one seed of five, some viewers froze for 3.0 to 3.4 s, or newcomers were sent to the edge 5 s later.
+At a loss of 10 to 15% each way, stock clients took over 5 s to leave in about one seed of 20, mostly without a freeze.
 
 **Cause.** There are two. A keyframe that the edge sends about 1 s after the narrowing is lost, and the sender makes the next only 2 s later.
 And the edge's calls to its backups wait in the same queue as its media. A hand-over then takes over a second, or the backups take the sessions over before any viewer has reported a loss. The edge is then empty, and has no evidence against itself until newcomers suffer.
 
 **Options, not built.** The edge could stop all video to viewers who are missing frames anyway, which would free the link for its calls. Or the heir could begin at the cached keyframe where feedback proves that the viewer lacks a packet of it.
 
-**Test.** `TestKnownIssues/a-narrowed-edge-is-left-late`.
+**Test.** `TestKnownIssues/an-edge-with-a-poor-link-is-left-late`.

@@ -283,7 +283,7 @@ func freshen(now mono.Time, layer *Track, long media.Position) *Track {
 // KeyframeRequest returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.
 func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 	target := c.target
-	if target == nil || c.Done() || c.cutOff || c.needsNoKeyframe(now, target) || c.tooSoon(now, target) {
+	if target == nil || c.Done() || c.needsNoKeyframe(now, target) || c.tooSoon(now, target) {
 		return nil // as when it was handed over ahead of time
 	}
 	if c.hurried {

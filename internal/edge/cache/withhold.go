@@ -58,9 +58,6 @@ func (c *Cursor) SetLeaseEnd(end mono.Time) { c.leaseEnd = end }
 // SetCutOff keeps the cursor from taking a keyframe while the edge would lose it. The next edge can then begin with that keyframe.
 func (c *Cursor) SetCutOff(cutOff bool) { c.cutOff = cutOff }
 
-// CutOff returns that. No keyframe is then to be requested either.
-func (c *Cursor) CutOff() bool { return c.cutOff }
-
 // AwaitsRenewal reports whether a guarded cursor has a keyframe that it may take only under a later lease.
 func (c *Cursor) AwaitsRenewal() (waits bool) {
 	if !c.guarded || c.cutOff || c.paused {

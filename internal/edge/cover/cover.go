@@ -45,8 +45,6 @@ type Shared struct {
 	Reach     *liveness.Reach // of the whole audience
 	Newcomers *liveness.Reach // of handshakes alone
 	Draining  *atomic.Bool
-	// SavesKeyframes is as in outlier.Verdict. The edge changes it at any time.
-	SavesKeyframes atomic.Bool
 	// RotatedWithin reports whether a secret has been removed so lately. It may be nil.
 	RotatedWithin func(time.Duration) bool
 }

@@ -25,5 +25,5 @@ func (c *Cover) Heirs() []string { return c.backups.Heirs() }
 // savesKeyframes reports whether the viewer's next keyframe is better left to its next edge, because this one would lose it.
 func (c *Cover) savesKeyframes(now mono.Time) bool {
 	return c.debt.Unreached() && c.shared.Reach.Doubted(now) ||
-		c.shared.SavesKeyframes.Load() && (c.overlaps || c.HasPlaces()) && c.sender.LacksFrames(now)
+		c.shared.Source.SavesKeyframes.Load() && (c.overlaps || c.HasPlaces()) && c.sender.LacksFrames(now)
 }

@@ -30,8 +30,8 @@ type Verdict struct {
 	Standing signal.Standing
 	// Allowance is the number of viewers from which doors should avoid it.
 	Allowance int
-	// SavesKeyframes says that its viewers may be about to leave. Those who are missing frames anyway should then be sent no keyframe
-	// and have none requested, so that their next edge can begin with it. The sender makes at most one in 2 s on request.
+	// SavesKeyframes says that its viewers may be about to leave. Those who are missing frames anyway should then be sent no keyframe,
+	// so that their next edge can begin with it. Nor should any be requested, since the sender can be asked only once in 2 s.
 	SavesKeyframes bool
 }
 

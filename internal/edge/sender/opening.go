@@ -69,7 +69,7 @@ func (tx *Sender) pictureLost(now mono.Time, s *stream) {
 		return
 	}
 	// A request that crossed a keyframe would have the sender make a second just behind it, for everybody.
-	if !jumped && !s.frames.CutOff() && !s.frames.KeyframeAhead() && !tx.link.Awaited(now, s.video.Opened()) {
+	if !jumped && !s.frames.KeyframeAhead() && !tx.link.Awaited(now, s.video.Opened()) {
 		tx.shared.Source.RequestKeyframe(s.id, s.frames.Layer())
 	}
 	if tx.mayLackStart(s) && s.opening.resends < maxResends && now >= s.opening.resentBy {

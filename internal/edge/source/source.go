@@ -44,6 +44,8 @@ type Sided interface {
 type Source struct {
 	cache.Store
 	upstream atomic.Pointer[Upstream]
+	// SavesKeyframes is as in outlier.Verdict. While it is set, none is requested.
+	SavesKeyframes atomic.Bool
 }
 
 // Attach connects the edge to the cascade that feeds it.
@@ -65,7 +67,7 @@ func (s *Source) Fed(now mono.Time) bool { return s.FedWithin(now, UnfedAfter) }
 
 // RequestKeyframe asks for one on a layer, which may be nil.
 func (s *Source) RequestKeyframe(id media.StreamID, layer *cache.Track) {
-	if upstream := s.upstream.Load(); upstream != nil && layer != nil {
+	if upstream := s.upstream.Load(); upstream != nil && layer != nil && !s.SavesKeyframes.Load() {
 		(*upstream).RequestKeyframe(id, layer.Slot())
 	}
 }

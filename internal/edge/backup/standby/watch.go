@@ -29,6 +29,7 @@ type ownerState struct {
 	lapsed []*replica // since that reply
 
 	calledAt   loop.RunTime    // its latest request
+	emptyAsOf  loop.RunTime    // the request after which its pact was last found to have no session
 	heardAt    loop.RunTime    // its latest renewal
 	stalledAt  mono.Time       // when it last came back from a stall
 	connection context.Context // of its latest renewal
@@ -110,7 +111,25 @@ func (b *Backup) claimAt(now mono.Time, o *ownerState) mono.Time {
 	if o.closedAt != 0 {
 		due = min(due, max(b.silentAt(o, budget.ClosedPatience), b.loop.Clock.After(o.closedAt, budget.RedialTime+o.allowance)))
 	}
+	if now >= due && b.hasNothingAtStake(o) {
+		return mono.Never
+	}
 	return due
+}
+
+// hasNothingAtStake reports whether this edge could neither take over nor abort any session by winning an owner's pact.
+// The owner may have entered sessions whose leases have been lost on the way, and would have to drop those.
+func (b *Backup) hasNothingAtStake(o *ownerState) bool {
+	if o.emptyAsOf == o.calledAt {
+		return true
+	}
+	for _, r := range b.replicas {
+		if r.hold.Pact() == o.side.Pact() || r.owner == o && !r.connected {
+			return false
+		}
+	}
+	o.emptyAsOf = o.calledAt
+	return true
 }
 
 // canCarry reports whether this edge has a feed, and room for the sessions of a pact. Those of which it is
