@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -87,7 +88,8 @@ func (e *Edge) reviewStanding(now mono.Time) {
 	if s.departed.Count(now, &counts); self.Health.Standing != signal.Well {
 		counts.Unconnected = e.overdueOffers(now)
 	}
-	stalled := e.control.sample.Span >= outlier.Stall
+	sample := &e.control.sample
+	stalled := sample.Span >= outlier.Stall || slices.ContainsFunc(sample.Shards, func(s overload.Shard) bool { return s.Lag >= outlier.Stall })
 	if stalled {
 		s.judge.NoteStall(now)
 	}
@@ -172,10 +174,9 @@ func (v *viewer) mayBeMoved(now mono.Time) bool {
 	return v.client.overlaps && v.entry.unpinned && now.Sub(v.sender.Arrival().At) >= balance.CalmFor
 }
 
-// moveOn has the viewer overlap its session with a new one, unless that could cost it anything.
+// moveOn has the viewer overlap its session with a new one, unless that could cost it anything. A door knows such a move by its video.
 func (v *viewer) moveOn(now mono.Time) {
-	flows := v.sender.SendsVideo(now) || v.sender.SendsAudio(now)
-	if v.departure.stage == staying && flows && v.cover.CanAskAgain(now) && !v.cover.HandOverPlanned() && !v.sender.LacksFrames(now) {
+	if v.departure.stage == staying && v.sender.SendsVideo(now) && v.cover.CanAskAgain(now) && !v.cover.HandOverPlanned() && !v.sender.LacksFrames(now) {
 		v.edge.standing.moved.Add(1)
 		v.departAnew(now)
 	}

@@ -39,9 +39,14 @@ func (l *losses) note(now mono.Time, number uint16) {
 
 // stalledAt returns when the session's video counts as stalled, unless a frame comes before. A silent sender loses no packets, and so stalls nothing.
 func (s *session) stalledAt() mono.Time {
-	progressed, lossy := s.connectedAt, false
+	progressed, lossy := mono.Time(0), false
 	for t := range s.pictures() {
-		progressed, lossy = max(progressed, t.progressed), lossy || t.backlog.lossy
+		if t.wanted() {
+			progressed, lossy = max(progressed, t.progressed), lossy || t.backlog.lossy
+		}
+	}
+	if progressed == 0 {
+		return mono.Never
 	}
 	if s.sourceAt > progressed { // it has migrated, and may have to wait for a keyframe
 		progressed = s.sourceAt.Add(stalledAfter)

@@ -40,8 +40,12 @@ const Unlimited = 1 << 30
 
 // NoteStall says that the edge's process has just stood still. One hiccup is excused, with the burst that follows it. The next is not.
 func (j *Judge) NoteStall(now mono.Time) {
-	if j.excusedUntil = 0; j.trialFrom == 0 && (j.stalledAt == 0 || now.Sub(j.stalledAt) > firstHold) {
+	switch since := now.Sub(j.stalledAt); {
+	case j.stalledAt != 0 && since < Stall: // it is the same one
+	case j.trialFrom == 0 && (j.stalledAt == 0 || since > firstHold):
 		j.excusedUntil = now.Add(aftermath)
+	default:
+		j.excusedUntil = 0
 	}
 	j.stalledAt = now
 }
