@@ -17,7 +17,13 @@ func init() {
 func (w *world) expectEveryFrame(crowd audience, from time.Duration) {
 	w.expect(crowd, 0, "missed a frame", func(v *watcher) bool {
 		frames := v.framesIn(since(from))
-		return !v.watchesAt(now()) || int(frames[len(frames)-1].number-frames[0].number) != len(frames)-1
+		for i := 1; i < len(frames); i++ {
+			if frames[i].number != frames[i-1].number+1 {
+				w.step("viewer %d got frame %d at %v, after %d at %v", v.id, frames[i].number, frames[i].at, frames[i-1].number, frames[i-1].at)
+				return true
+			}
+		}
+		return !v.watchesAt(now())
 	})
 }
 
