@@ -34,7 +34,11 @@ type queue struct {
 func (q *queue) measure(s *Sample, path Rate) {
 	q.span, q.peak, q.used = q.span+s.Span, max(q.peak, s.Queued), q.used+s.Sent.share(path)
 	if q.groups < len(q.recent) {
-		q.usual = expectedPeak(s.Viewers)
+		if expected := expectedPeak(s.Viewers); q.usual == 0 {
+			q.usual = expected
+		} else {
+			q.usual += (expected - q.usual) * weight(s.Span.Seconds())
+		}
 	}
 	if q.span < group {
 		return
