@@ -319,10 +319,15 @@ func countLowered(viewers []Viewer) (lowered int) {
 
 // raiseMark returns the load up to which layers are raised. Once viewers have been low for long, the price of their
 // higher layers is a guess. Those then get half of the processor time that is spare, and more when that has been measured.
-func (m marks) raiseMark(sending load, lowFor time.Duration) load {
+//
+// An edge that refuses newcomers for want of processor time must be using it. So there, the layers are raised until its shards are full.
+func (m marks) raiseMark(sending load, lowFor time.Duration, refuses bool) load {
 	mark := m.admit()
+	if refuses {
+		mark[processor] = fullBusy + leastRaise
+	}
 	if lowFor >= settledAfter {
-		mark[processor] = min(admitLimit[processor], (admitLimit[processor]+sending[processor])/2+leastRaise)
+		mark[processor] = min(mark[processor], (mark[processor]+sending[processor])/2+leastRaise)
 	}
 	return mark
 }

@@ -22,7 +22,7 @@ func TestLayersAreRaisedIntoHalfOfTheSpareTimeUntilTheyAreSent(t *testing.T) {
 			for _, v := range viewers {
 				had = append(had, v.Steps)
 			}
-			p.allocate(viewers, had, budget{used: lowest, raiseTo: p.raiseMark(sending, settledAfter), seatBits: math.Inf(1)})
+			p.allocate(viewers, had, budget{used: lowest, raiseTo: p.raiseMark(sending, settledAfter, false), seatBits: math.Inf(1)})
 			lowered = countLowered(viewers)
 		}
 		sending[processor] = 0.4 + 0.002*float64(len(viewers)-lowered)

@@ -211,7 +211,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	if c.path.fellBelowItsLoad() {
 		used = used.plus(c.path.pacer.trust(), narrowedMargin)
 	}
-	layers := budget{used: used, reserved: reserved, raiseTo: p.raiseMark(sending, now.Sub(c.wholeAt))}
+	layers := budget{used: used, reserved: reserved, raiseTo: p.raiseMark(sending, now.Sub(c.wholeAt), d.Newcomers.Limit == limits[processor] && d.Newcomers.Viewers <= viewers)}
 	d.ViewersPerSeat, layers.seatBits = t.seatRoom(s)
 	p.allocate(s.Viewers, c.had, layers)
 	d.Spare = c.spare(s, extra)
