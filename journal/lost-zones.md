@@ -58,6 +58,11 @@ The owner does not jump in place. It closes the session, stands by for it, and t
 With real processes, the gaps after a cut were 3.2 s for Chromium, 3.2 and 5.3 s for Firefox, and 5.6 s for GStreamer. After a zone's loss they were 0.7 s for both browsers, whose origin was not in it.
 libdatachannel, and a Pion program that reads no RTCP, could hear no appeal. [The bug](bugs/a-cut-off-zone-loses-its-pacts.md) has what is left.
 
+**Review.** A model reviewer who did not write the change found no way to use an index twice, beyond the assumptions above. The model has no frames, though: a backup that took over after the owner's winning report could have sent the same frames as the owner.
+A late takeover now waits for a report. That wait is bounded, since a viewer may have stopped reporting on silent video, so a player whose reports are over 1.5 s apart is covered only by its replay window.
+The reviewer put `zone-is-cut-off-with-its-viewers` back to 7 s, and keeps the first limits of the thick and the narrow schedule as [expected failures](bugs/a-lost-zone-misses-the-first-keyframe.md).
+The tap's new excuse is the one that other cuts already had, and the check at the decoder still applies. The upgrade test's stand-in writes a correct header for 16 fields.
+
 ## Large packets
 
 An edge that lost only large packets to and from the fleet lost its feed, and its hand-overs stuck in TCP. Its small claims got through, so it won its pacts, and 18 of 21 stock players stayed dark.

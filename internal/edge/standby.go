@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"time"
@@ -95,7 +96,7 @@ func (s standby) TakeOver(m backup.Migration) error {
 	case hasRoom: // its turn comes no later than its goodbye would
 		return notYet
 	}
-	if signal.IsRefusal(err) && mono.Now().Sub(m.StoppedAt) < patience {
+	if signal.IsRefusal(err) && mono.Now().Sub(m.StoppedAt) < m.Postponed+patience {
 		return notYet
 	}
 	s.turnAway(m)
@@ -201,6 +202,16 @@ func (s standby) viewer(m backup.Migration) *viewer {
 		Stays: !moved && !v.client.overlaps,
 	}, nil)
 	return v
+}
+
+// SenderHeardAt implements backup.Edge. A publication without frames is a new sender's.
+func (e *Edge) SenderHeardAt(d *backup.Description) mono.Time {
+	if len(d.Streams) > 0 {
+		if p := e.Publication(media.StreamID{Broadcast: d.Broadcast, Stream: d.Streams[0]}); p != nil {
+			return cmp.Or(p.LiveAt(), mono.Now())
+		}
+	}
+	return 0
 }
 
 // KeepsUp implements backup.Edge.

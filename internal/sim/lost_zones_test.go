@@ -17,18 +17,28 @@ import (
 func init() {
 	schedules["zone-is-lost"] = schedule{zoneIsLostWithItsSessions, 20}
 	schedules["zone-is-lost-beside-narrow-links"] = schedule{zoneIsLostBesideNarrowLinks, 8}
-	schedules["zone-is-lost-under-a-thick-stream"] = schedule{zoneIsLostUnderAThickStream, 2}
+	schedules["zone-is-lost-under-a-thick-stream"] = schedule{func(w *world) { zoneIsLostUnderAThickStream(w, resumeWithin) }, 2}
 	schedules["zone-keeps-a-dead-edges-viewers"] = schedule{edgeDiesInAZone, 12}
 	schedules["zone-is-cut-off"] = schedule{zoneIsCutOff, 8}
 	schedules["zone-is-cut-off-with-its-viewers"] = schedule{zoneIsCutOffWithItsViewers, 12}
 	schedules["zone-is-cut-from-one"] = schedule{zoneIsCutFromOneOther, 6}
 	schedules["zone-only-is-cut-off"] = schedule{confinedZoneIsCutOff, 3}
 	schedules["outlive-zones"] = schedule{outliveZones, 12}
-	provoke("a-cut-off-zone-has-the-only-sender", zoneIsCutOffWithTheOnlySender, `had no video`, 3, longGap)
+	schedules["zone-is-cut-off-with-the-only-sender"] = schedule{zoneIsCutOffWithTheOnlySender, 12}
+	schedules["zone-is-lost-with-the-only-sender"] = schedule{func(w *world) { zoneIsLostWithTheOnlySender(w, isStock) }, 6}
+	provoke("a-lost-sender-makes-edges-seem-busy", func(w *world) { zoneIsLostWithTheOnlySender(w, func(*watcher) bool { return true }) }, `told "busy"`, 100)
+	provoke("a-lost-zone-misses-a-thick-keyframe", func(w *world) { zoneIsLostUnderAThickStream(w, zoneLossGap) }, `which is over 3s`, 300)
+	provoke("a-lost-zone-overfills-narrow-links", func(w *world) {
+		stock, began := loseZoneBesideNarrowLinks(w)
+		w.expectGaps(stock, began, zoneLossGap, forever)
+	}, `which is over 3s`, 600, longGap)
 }
 
 // zoneLossGap is the longest that the loss of its zone may stop a viewer's video.
 const zoneLossGap = 3 * time.Second
+
+// appealGap is the longest that a cut may stop the video of a viewer who goes on by an appeal.
+const appealGap = 7 * time.Second
 
 // startZones starts two or three zones of edges. Otherwise the third has only a voter. The first two have an origin each, with a primary and a standby.
 func (w *world) startZones(changes ...func(*layout)) (standby *sender) {
@@ -112,7 +122,7 @@ func zoneIsLostWithItsSessions(w *world) {
 }
 
 // zoneIsLostUnderAThickStream has the backups send many more packets than their probation allows.
-func zoneIsLostUnderAThickStream(w *world) {
+func zoneIsLostUnderAThickStream(w *world, videoLimit time.Duration) {
 	w.startZones(func(l *layout) {
 		l.stream, l.feedback, l.viewerPath.Bitrate = stream{frameRate: 30, bitrates: [...]int{6e6, 7e6, 8e6}}, 60*time.Millisecond, 0
 	})
@@ -121,12 +131,21 @@ func zoneIsLostUnderAThickStream(w *world) {
 	began := now()
 	w.loseZone(1)
 	time.Sleep(18 * time.Second)
-	w.expectGaps(crowd, began, resumeWithin, zoneLossGap) // so large a keyframe takes its own time
+	w.expectGaps(crowd, began, videoLimit, zoneLossGap)
 	w.expectGaps(crowd, began+resumeWithin, freeze, freeze)
 }
 
-// zoneIsLostBesideNarrowLinks leaves two edges whose links carry all viewers only on lower layers.
+// zoneIsLostBesideNarrowLinks times a gap from the loss, also if the viewer stood before that.
 func zoneIsLostBesideNarrowLinks(w *world) {
+	stock, began := loseZoneBesideNarrowLinks(w)
+	w.expect(stock, 0, "had no video for over 3 s after the loss", func(v *watcher) bool {
+		gap := v.longestGap(since(began))
+		return gap.to-max(gap.from, began) > zoneLossGap
+	})
+}
+
+// loseZoneBesideNarrowLinks leaves two edges whose links carry all viewers only on lower layers.
+func loseZoneBesideNarrowLinks(w *world) (stock audience, began time.Duration) {
 	w.startZones(func(l *layout) {
 		l.edges, l.maxMbit, l.path, l.sound = 5, 5, simnet.Path{Bitrate: 5.2e6, Queue: 100 * time.Millisecond}, false
 		l.stream = stream{frameRate: 10, bitrates: [...]int{60_000, 120_000, 240_000}}
@@ -139,13 +158,10 @@ func zoneIsLostBesideNarrowLinks(w *world) {
 	if loss := w.forecast(1); loss.Obstacle != "" || loss.HighestLayer == nil || *loss.HighestLayer == 2 {
 		w.failf("status says %+v", loss)
 	}
-	began := now()
+	began = now()
 	w.loseZone(1)
 	time.Sleep(10 * time.Second)
-	w.expect(crowd.where(isStock), 0, "had no video for over 3 s after the loss", func(v *watcher) bool {
-		gap := v.longestGap(since(began))
-		return gap.to-max(gap.from, began) > zoneLossGap
-	})
+	return crowd.where(isStock), began
 }
 
 // edgeDiesInAZone takes one edge away. Its viewers stay in their zone, and then outlive that too.
@@ -190,18 +206,39 @@ func zoneIsCutOffWithItsViewers(w *world) {
 	time.Sleep(oneOf(w, between(w, time.Second, 4*time.Second), between(w, 2*time.Second, 8*time.Second), between(w, 8*time.Second, 35*time.Second)))
 	heal()
 	time.Sleep(8 * time.Second)
-	w.expectGaps(crowd.where(isStock), began, resumeWithin+w.skipped, resumeWithin+time.Second) // the heal changes the sender
+	w.expectGaps(crowd.where(isStock), began, appealGap, resumeWithin+time.Second)
 	w.expectLiveness(crowd)
 }
 
-// zoneIsCutOffWithTheOnlySender parts the first zone's nodes from all others, which have no sender. Viewers reach both sides.
+// zoneIsCutOffWithTheOnlySender parts the first zone's nodes from all others, which have no sender, for any time. Viewers reach both sides.
+// Stock clients go on by an appeal, and are as well covered as before once the cut has healed.
 func zoneIsCutOffWithTheOnlySender(w *world) {
 	w.startZones().leave()
-	crowd, began := w.seatIn(1, 9).where(isStock), now()
-	w.divide(w.inZone(w.servers(), 1))
+	crowd := w.seatIn(1, 9)
+	time.Sleep(3 * time.Second)
+	began, heal := now(), w.divide(w.inZone(w.servers(), 1))
+	w.skipped = budget.AppealAfter + 2*time.Second // and two receiver reports
+	time.Sleep(oneOf(w, between(w, time.Second, 4*time.Second), between(w, 10*time.Second, 35*time.Second)))
+	heal()
 	time.Sleep(10 * time.Second)
-	w.expectGaps(crowd, began, 8*time.Second, forever)
-	w.viewers = crowd
+	w.expectGaps(crowd.where(isStock), began, appealGap, forever)
+	w.expectLiveness(crowd)
+}
+
+// zoneIsLostWithTheOnlySender has another sender begin some time after the loss. The backups have waited for that.
+func zoneIsLostWithTheOnlySender(w *world, judged func(*watcher) bool) {
+	w.startZones().leave()
+	crowd := w.seatIn(1, 9)
+	time.Sleep(3 * time.Second)
+	began := now()
+	w.loseZone(1)
+	w.sender.leave()
+	time.Sleep(between(w, 500*time.Millisecond, 10*time.Second))
+	w.skipped = now() - began
+	w.publish("?origin=origin-2&encoder=own")
+	time.Sleep(8 * time.Second)
+	w.expectGaps(crowd, began, w.skipped+resumeWithin, forever)
+	w.viewers = crowd.where(judged)
 }
 
 // zoneIsCutFromOneOther cuts the first zone from the second, and not from the third. Nobody moves.

@@ -10,11 +10,24 @@ Found by: the design of [lost zones](../lost-zones.md)
 |---|---|---|
 | Both sides | Yes | Go to the other zone, within 3 s |
 | Only their zone | Either way | Go on after an appeal, in 3 to 7 s. A player that cannot hear one loses its session |
-| Both sides | No | Go to the other zone, and have no video until the cut heals |
+| Both sides | No | Go on after an appeal likewise. A player that cannot hear one goes to the other zone, and has no video until the cut heals |
 
 **Cause.** No node outside can tell a lost zone from one that is cut off, and only one edge may use a session's next indexes.
 
-**What is left.** In the last row, the backup could wait for a sender before it takes over. It would then reach the viewer just as the cut heals, after the owner's appeal. Its nomination would take the viewer's feedback from the owner for good.
-And a lost zone's only sender may take longer to publish again than a player waits for its consent checks.
+**The fix of the last row.** At first all stock players there went dark until the heal. A backup now takes a witnessed session over only once it has a sender (`standby/unfed.go`).
+It stays a standby meanwhile, so the owner's next pact ends the wait and needs no new message. On real processes, 18 Pion players went on after at most 5.3 s of a cut of 12 s.
 
-**Tests.** The schedules `zone-is-cut-off` and `zone-is-cut-off-with-its-viewers`. `TestKnownIssues/a-cut-off-zone-has-the-only-sender` is expected to fail.
+| Not chosen | Why |
+|---|---|
+| Taking over as soon as the stream is back | That is just as the cut heals, and the nomination would take the viewer's feedback from the owner |
+| Going by the cascade's suspicion of a split | It comes only after the loads have lapsed, and the backup must decide within 1.5 s |
+| Appeals for sessions of several streams | Which stream is the main one changes, so the two edges could go by different SSRCs. With a fixed one, a real loss of that stream's sender would end the session with its probation |
+
+**What is left.**
+
+- The freeze. The owner leaves the backup 2 s, and then needs two reports and a keyframe.
+- Sessions of several streams, and players that echo no sender report, have no appeal.
+- A sender that first appears on the far side after 1.5 s, while the cut lasts, has the backup nominate itself. It then sees the appeal and sends nothing, but the viewer's feedback may not return to the owner. This was not run.
+- If a zone is really lost with the only sender, nobody answers its players' consent checks until a sender is back. If the zone comes back first, they wait 4.25 s longer.
+
+**Tests.** The schedules `zone-is-cut-off`, `zone-is-cut-off-with-its-viewers`, `zone-is-cut-off-with-the-only-sender` and `zone-is-lost-with-the-only-sender`.

@@ -29,6 +29,7 @@ func (fakeEdge) Candidates() []transport.Candidate { return make([]transport.Can
 func (fakeEdge) TakeOver(Migration) error          { time.Sleep(seatingTime); return nil }
 func (fakeEdge) HoldsSeat(string) bool             { return false }
 
+func (fakeEdge) SenderHeardAt(*Description) mono.Time       { return mono.Now() }
 func (fakeEdge) KeepsUp(*Description, []time.Duration) bool { return true }
 func (fakeEdge) AnsweredAt() mono.Time                      { return mono.Now() }
 func (fakeEdge) Close()                                     {}

@@ -24,6 +24,7 @@ const (
 type appeal struct {
 	dueAt    mono.Time // when it may begin, or has begun
 	sentAt   mono.Time // its latest sender report
+	late     bool      // this edge has taken the session over so late that its last owner may have won one
 	takeOver func()    // set once it has been won
 }
 
@@ -41,6 +42,26 @@ func (c *Cover) followWitness() {
 			c.backups.Changed()
 		}
 	}
+}
+
+// beginProbation is for a session whose last owner may appeal.
+func (c *Cover) beginProbation(m backup.Migration) {
+	c.backups.BeginProbation(m.Sealed)
+	c.appeal.late = mono.Now().Sub(m.StoppedAt) > budget.AppealAfter
+}
+
+// yieldsToAppeal holds a late takeover's media back until a report shows that the last owner has made no appeal, and ends the session if it has.
+// Both edges could otherwise send the same frames. A viewer that has had no media for long may report on none, so the wait is bounded.
+func (c *Cover) yieldsToAppeal(now mono.Time) bool {
+	if !c.appeal.late {
+		return false
+	}
+	contested, known := c.sender.Contested()
+	if contested {
+		c.session.Abandoned(audience.Migrated)
+		c.conn.Abandon()
+	}
+	return contested || !known && now.Sub(c.connectedAt) < budget.ReportGap
 }
 
 // appeals takes the next step of an appeal, and reports whether the session waits for one or has ended by one.

@@ -138,7 +138,7 @@ func (c *Cover) Inherit(m backup.Migration) {
 	c.backups.Inherit(m.Arrival)
 	c.inherited, c.continuing, c.awaitsKeys = true, m.HandedOver, true
 	if c.onProbation = m.OnProbation; m.OnProbation {
-		c.backups.BeginProbation(m.Sealed)
+		c.beginProbation(m)
 	}
 	c.renewed, c.renewal = m.Renewed, m.Renewal
 	c.changes.Store(m.Changes.Dates(m.StatedAt))
@@ -186,7 +186,7 @@ func (c *Cover) Tick(now mono.Time) bool {
 	switch right := c.backups.Step(now, c.conn, c); {
 	case c.state == keying && !c.finishHandshake(now, right):
 		return false
-	case c.appeals(now, right):
+	case c.onProbation && c.yieldsToAppeal(now), c.appeals(now, right):
 		return false
 	case right == backup.Wait:
 		if c.waitsInVain(now) {

@@ -36,9 +36,15 @@ type Testimony struct {
 	Highest    uint16 // the highest sequence number
 }
 
+// Generation returns the one that the viewer is in, if it has had a sender report.
+func (t Testimony) Generation() (e Generation, ok bool) {
+	return Generation(t.LastReport) & LastGeneration, t.LastReport != 0
+}
+
 // Backs reports whether the viewer is in a generation, and has had nothing above the packets of the edge whose next index is given.
 func (t Testimony) Backs(e Generation, next uint16) bool {
-	return t.LastReport != 0 && Generation(t.LastReport)&LastGeneration == e && next-1-t.Highest < fence
+	named, ok := t.Generation()
+	return ok && named == e && next-1-t.Highest < fence
 }
 
 // Probation returns the limit of a backup that goes on from a count of sealed packets under a witnessed lease.

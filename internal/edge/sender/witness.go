@@ -20,14 +20,17 @@ const unprompted = 100 * time.Millisecond
 type witness struct {
 	at         mono.Time // when it last backed this edge
 	generation lease.Generation
-	probation  bool // no sender report may be sent until the viewer has backed this edge
-	backed     bool // it has, in this generation
-	regular    bool // and it reports without being prompted
+	named      lease.Generation // in its latest report
+	reported   bool             // it has named one
+	probation  bool             // no sender report may be sent until the viewer has backed this edge
+	backed     bool             // it has, in this generation
+	regular    bool             // and it reports without being prompted
 }
 
 func (tx *Sender) noteTestimony(now mono.Time, block *rtcp.ReceptionReport) {
 	w := &tx.witness
-	if (lease.Testimony{LastReport: block.LastSenderReport, Highest: uint16(block.LastSequenceNumber)}).Backs(w.generation, uint16(tx.main().video.Numbers().Next)) {
+	t := lease.Testimony{LastReport: block.LastSenderReport, Highest: uint16(block.LastSequenceNumber)}
+	if w.named, w.reported = t.Generation(); t.Backs(w.generation, uint16(tx.main().video.Numbers().Next)) {
 		w.at, w.backed, w.probation, w.regular = now, true, false, w.regular || ntp.Duration(block.Delay) >= unprompted
 	}
 }
@@ -35,13 +38,20 @@ func (tx *Sender) noteTestimony(now mono.Time, block *rtcp.ReceptionReport) {
 // Backed reports whether the viewer has backed this edge since its takeover, or its latest appeal.
 func (tx *Sender) Backed() bool { return tx.witness.backed }
 
-// TestifiedAt returns when it last did.
+// Contested reports whether the viewer has had another edge's appeal, and whether it has reported at all.
+func (tx *Sender) Contested() (contested, known bool) {
+	w := &tx.witness
+	return w.reported && w.named != w.generation, w.reported
+}
+
+// TestifiedAt returns when the viewer last backed this edge.
 func (tx *Sender) TestifiedAt() mono.Time { return tx.witness.at }
 
 // HasWitness reports whether the viewer could decide an appeal, and follow the jump after it. It must have one stream for good, so that both edges go by the same SSRC.
+// That must carry video, since only packets on it can end a probation.
 func (tx *Sender) HasWitness() bool {
 	s := tx.main()
-	return tx.witness.regular && len(tx.streams) == 1 && !tx.news.wanted && !s.videoRests && (s.sound == nil || !s.sound.rests) && tx.Jumps()+lease.AppealJumps <= lease.MaxJumps
+	return tx.witness.regular && len(tx.streams) == 1 && !tx.news.wanted && !s.videoRests && !s.soundOnly() && (s.sound == nil || !s.sound.rests) && tx.Jumps()+lease.AppealJumps <= lease.MaxJumps
 }
 
 // BeginAppeal has sender reports carry the next generation, and reports false if there is none.

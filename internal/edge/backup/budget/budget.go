@@ -68,6 +68,12 @@ const (
 	ReportGap = 1500 * time.Millisecond
 	// AppealGap is the time between the owner's sender reports.
 	AppealGap = lease.RenewInterval
+	// SilentWithOwner is the longest before the end of its owner's term that a stream can have fallen silent by the same fault.
+	SilentWithOwner = lease.Term + time.Second
+	// SenderPoll is how often a backup then looks for a sender.
+	SenderPoll = 20 * time.Millisecond
+	// ReclaimWithin is how long an owner that can be reached again takes to win its appeal, by two reports, and to open a new pact.
+	ReclaimWithin = 2*ReportGap + PactInterval
 	// TestimonyWithin is how long the viewer may take to report. GStreamer takes over 6 s.
 	TestimonyWithin = 8 * time.Second
 )

@@ -40,6 +40,7 @@ type Backup struct {
 	arriving map[string]*replica           // those that it has won, and has yet to seat or pass on
 	promises map[message.HoldID]*promise
 	contests []*contest
+	unfed    []*unfed
 	draining bool   // it makes no more promises
 	holds    uint64 // the number of the latest
 }

@@ -15,6 +15,8 @@ type Edge interface {
 	Candidates() []transport.Candidate
 	// KeepsUp reports whether the edge has a session's streams about as promptly as an owner with these lags.
 	KeepsUp(d *message.Description, lags []time.Duration) bool
+	// SenderHeardAt returns when the edge last had a sign of a sender of a session's first stream, or zero.
+	SenderHeardAt(*message.Description) mono.Time
 	// HoldsSeat reports whether a session has a seat at the edge.
 	HoldsSeat(session string) bool
 	// StandBy opens a standby for another edge's session.

@@ -86,12 +86,19 @@ func (b *Backup) Contest(now mono.Time) (takeovers []*Takeover, next mono.Time) 
 			return winner != 0
 		}
 		for _, r := range c.replicas {
-			if b.mayInherit(r) && r.hold.Inherit(c.won.Pact) {
+			switch {
+			case !b.mayInherit(r):
+			case b.leavesToAppeal(r, c.won.StoppedAt):
+				b.awaitSender(r, c.won)
+			case r.hold.Inherit(c.won.Pact):
 				takeovers = append(takeovers, b.takeover(r, c.won.StoppedAt, false))
 			}
 		}
 		return true
 	})
+	if takeovers = append(takeovers, b.takeOverFed(now)...); len(b.unfed) > 0 {
+		next = min(next, now.NextBeat(budget.SenderPoll))
+	}
 	return takeovers, next
 }
 
