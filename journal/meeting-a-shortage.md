@@ -69,4 +69,4 @@ Each schedule has four seeds or more. The two bursts' "before" includes viewers 
 The judge believes `full` from 90% of a core. But layers were raised only to 88%, while newcomers stayed shut out by what the lowered viewers had been promised. An edge thus sat just under the judge's mark after a takeover, as one on four cores did for 2 s.
 While it refuses for the processor, an edge now raises layers to 93%. In the controller's model it refused at 85.7% before.
 
-The schedule `cores-are-outrun` has that shape, and did not show it in 16 seeds with the lab's rule added. With up to 2.6 times the viewers, one of those seeds had a newcomer whose first handshake stalled and who played after 3.3 s. That was not traced.
+The schedule `cores-are-outrun` has that shape, and did not show it in 16 seeds with the lab's rule added. Its first form showed [another fault](bugs/busy-calls-starve-handshakes.md).

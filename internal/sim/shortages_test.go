@@ -17,6 +17,7 @@ func init() {
 	schedules["link-leaves-room-for-keyframes"] = schedule{linkLeavesRoomForKeyframes, 2}
 	schedules["cores-are-outrun"] = schedule{coresAreOutrun, 4}
 	schedules["uneven-links-even-out"] = schedule{unevenLinksEvenOut, 6}
+	provoke("busy-calls-starve-handshakes", callsStarveHandshakes, lateStart, 10)
 	schedules["scene-cut"] = schedule{sceneCut, 6}
 	schedules["scene-cut-is-thinned"] = schedule{sceneCutIsThinned, 4}
 	schedules["bitrate-stays-too-high"] = schedule{bitrateStaysTooHigh, 4}
@@ -201,6 +202,7 @@ func coresAreOutrun(w *world) {
 	l.edges, l.thinning = between(w, 3, 5), between(w, 25.0, 45)
 	l.costs.Kilobyte *= 6 // as for a stream of 6 Mbit/s
 	l.costs = slower(l.costs, 1, time.Duration(l.thinning/2))
+	l.costs.Message = measured.Message // the calls between nodes do not grow with the viewers that each here stands for
 	w.start(l)
 	each := l.thinning * (17*l.costs.Send.Seconds() + 135*l.costs.Kilobyte.Seconds() + 7*l.costs.Receive.Seconds())
 	viewers := 1.7 * float64(l.edges-1) / each
@@ -236,4 +238,15 @@ func unevenLinksEvenOut(w *world) {
 	w.awaitTopLayer(w.viewers, 0)
 	w.neverFreeze(w.viewers, since(0))
 	w.expectNoOffers(w.viewers, began+time.Second)
+}
+
+// callsStarveHandshakes fills edges whose calls to each other take two thirds of their cores, beside the shard.
+func callsStarveHandshakes(w *world) {
+	l := twoEdges(middle, between(w, 50*time.Millisecond, 150*time.Millisecond), simnet.Path{})
+	l.edges, l.thinning = 5, 42
+	l.costs.Kilobyte *= 6
+	l.costs = slower(l.costs, 1, 30)
+	w.start(l)
+	w.arrive(between(w, 110, 130), 10*time.Second)
+	time.Sleep(15 * time.Second)
 }
