@@ -170,3 +170,9 @@ The edge sends an empty repair for every packet of a disposable frame whose repa
 | Firefox, Chromium's VP8 | All | 113 to 165 ms. For a frame that was not disposable, 3.2 s |
 
 **A wrong guess:** that a repair has failed once a request comes a round trip after it. The Go client asks a little sooner than that each time, so no frame was ever skipped.
+
+**Review.** A model reviewer who did not write the change read `synth.Held`, the simulation's `follows`, the cache's `holds` and `e2e/field`. Without a middle level each accepts exactly what its predecessor did.
+`holds` takes any frame since the last keyframe, but pictures must rise, so that can only be the reference. `TestAViewerThatFallsBehindThinsBeforeItSkips` changed one case with the rule, and gained the case just under the limit.
+`TestAnEncoderThatBreaksItsPatternCostsTimeAndNoWrongPicture` failed one seed of 200 because it stopped calling `Continue`, as no sender does. It now goes on, and asserts the same.
+
+The browser test took every second frame for disposable. On crowded cores Chromium's encoder breaks that pattern, and 2 of 4 runs failed. It now knows such a frame by the edge's empty repairs, which it also requires.

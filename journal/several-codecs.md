@@ -30,3 +30,6 @@ In Chromium and Firefox, changes between AV1 and H.264 or VP8 left no gap over 9
 Chromium 156 could not send several codecs itself: its page stopped answering once the field trial for that was on.
 
 A draining edge stops at the first keyframe of any layer that its viewer decodes. If it went by the viewer's ladder, and the next edge chose another, pictures could come twice.
+
+**Review.** A model reviewer who did not write the change checked the two constants that left `testdata/formats.txt`. The only slot in a call is `FrameID.Slot`, which is video's, and which 0.7.1 looks for among its layers and never indexes with. Nothing stored has a slot's number.
+No call carries `CodecLimit`, but 0.7.1 indexes an array with a frame's codec too: see [the bug](bugs/av1-beside-older-edges.md). The offer tests are as strict: their refusals now remove AV1 as well, and the answer is still compared in full.

@@ -26,8 +26,9 @@ async function changeTo(call, quality, codec, height) {
 for (const [browser, larger] of /** @type {const} */ ([['chromium', 'H264'], ['firefox', 'VP8']])) {
   test(`${browser} changes codec with its layer, and keeps it through a migration`, async (t) => {
     const cluster = await Cluster.start(t, { edges: 3 });
-    new Program(t, built('ladders'), [`${cluster.door}/whip/cup/game`, 'AV1:180', 'VP8:270', 'H264:180', 'H264:270'], { SPILLWAY_TOKEN: cluster.publishToken });
+    const sender = new Program(t, built('ladders'), [`${cluster.door}/whip/cup/game`, 'AV1:180', 'VP8:270', 'H264:180', 'H264:270'], { SPILLWAY_TOKEN: cluster.publishToken });
     const call = await openSite(t, browser, cluster.door);
+    await sender.prints(/publishing/);
     await cluster.live('game');
     await join(call, ['game'], { token: cluster.token }); // on a busy machine, its first offer may go before it knows what it decodes smoothly
     await join(call, ['game'], { token: cluster.token, quality: 'low' });

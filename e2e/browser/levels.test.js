@@ -8,6 +8,7 @@ import { referenceDecode } from './support/reference.js';
 import { relayMedia } from './support/relay.js';
 import { assertRising, join, longestGap, moving } from './support/screen.js';
 import { openSite } from './support/site.js';
+import { until } from './support/wait.js';
 
 /** @import { TestContext } from 'node:test' */
 /** @import { Call } from './support/site.js' */
@@ -15,46 +16,59 @@ import { openSite } from './support/site.js';
 const EMPTY_REPAIR_BYTES = 60;
 // No keyframe comes to the rescue, so a frame that is not skipped stops the picture for longer than this.
 const STOPPED_MS = 1500;
+// An edge sends empty repairs from 250 ms on, and real ones for a second.
+const SKIPPED_WITHIN_MS = 600;
+const MOST_FRAMES_TRIED = 8;
 const LEVELS = { stream: 'game', disposable: 0.3, middle: 0.25, slices: 3, layers: [{ height: 270, rate: '1200kbit' }], keyframes: { every: '60s', deaf: true } };
 
 /**
- * Has a site watch through a relay that can lose part of a frame for good. It returns the function that does so to the next disposable one.
- * Those are every second frame after a keyframe, which names its publication in a CSRC.
+ * Has a site watch through a relay that can lose part of a frame for good. It returns the function that does so to a disposable one.
+ * The relay cannot read a frame, and a busy encoder breaks its pattern. So it takes the next frame, and knows a disposable one by the edge's
+ * empty repairs. If none come, it lets the real ones through and takes a frame of the other parity.
  * @param {TestContext} t
  * @param {Cluster} cluster
  * @param {Call} call
  */
 async function watchThroughHoles(t, cluster, call) {
-  /** @type {((place: number) => boolean) | undefined} */
-  let armed;
+  /** @type {{takes: (place: number) => boolean, parity: number, timestamp?: number, at?: number, skipped?: boolean} | undefined} */
+  let hole;
   const port = await relayMedia(t, cluster.node('edge-1'), (pass) => {
-    let [ssrc, name, newest, frames, place] = [0, 0, 0, 0, 0];
-    /** @type {{timestamp: number, takes: (place: number) => boolean} | undefined} */
-    let hole;
+    let [ssrc, newest, frames, place] = [0, 0, 0, 0];
     return (packet) => {
       const timestamp = packet.readUInt32BE(4);
       const original = packet.readUInt32BE(8) === (ssrc ||= packet.readUInt32BE(8));
       if (original && timestamp !== newest) {
-        const lastCSRC = packet.readUInt32BE(8 + 4 * (packet[0] & 0x0f));
-        [newest, place, frames] = [timestamp, 0, lastCSRC === (name ||= lastCSRC) ? 0 : frames];
-        if (frames++ % 2 === 1 && armed) [hole, armed] = [{ timestamp, takes: armed }, undefined];
+        [newest, place] = [timestamp, 0];
+        if (frames++ % 2 === hole?.parity && !hole.at) Object.assign(hole, { timestamp, at: Date.now() });
       }
-      const lost = timestamp === hole?.timestamp && (original ? hole.takes(place++) : packet.length > EMPTY_REPAIR_BYTES);
-      if (!lost) pass(packet);
+      if (timestamp !== hole?.timestamp) return pass(packet);
+      const empty = !original && packet.length <= EMPTY_REPAIR_BYTES;
+      hole.skipped ||= empty;
+      if (original ? !hole.takes(place++) : empty) pass(packet);
     };
   });
   await call('blockTCP');
   await call('divertMedia', port);
   await join(call, ['game'], { token: cluster.token });
   await moving(call, ['game'], 45);
+  const keyframeRequests = async () => (await call('status')).video[0].pliCount;
+  let parity = 1;
   return async (/** @type {(place: number) => boolean} */ takes) => {
-    const since = Date.now();
-    armed = takes;
-    const [shown] = await moving(call, ['game'], 30);
-    const gap = longestGap(shown, since).ms;
-    t.diagnostic(`${takes}: longest gap ${gap} ms`);
-    assertRising(shown);
-    assert.ok(gap < STOPPED_MS, `the picture stood for ${gap} ms`);
+    for (let tried = 0; tried < MOST_FRAMES_TRIED; tried++, parity ^= 1) {
+      const [asked, since] = [await keyframeRequests(), Date.now()];
+      hole = { takes, parity };
+      await until('the edge to skip the frame, or not to', () => hole?.skipped || Date.now() - (hole?.at ?? Infinity) > SKIPPED_WITHIN_MS);
+      const { skipped } = hole;
+      if (!skipped) hole = undefined;
+      const [shown] = await moving(call, ['game'], 30);
+      const gap = longestGap(shown, since).ms;
+      t.diagnostic(`${takes}: ${skipped ? 'skipped' : 'repaired'}, with a longest gap of ${gap} ms`);
+      assertRising(shown);
+      if (!skipped) continue;
+      assert.ok(gap < STOPPED_MS, `the picture stood for ${gap} ms`);
+      return assert.equal(await keyframeRequests(), asked, 'it has asked for a keyframe');
+    }
+    assert.fail('the edge has sent no empty repair');
   };
 }
 
@@ -96,8 +110,8 @@ test("Firefox goes on past such a frame of the publish page's VP8", async (t) =>
   const lose = await watchThroughHoles(t, cluster, call);
   await lose(() => true);
   await lose(() => true);
-  const [{ nackCount, pliCount }] = (await call('status')).video;
-  assert.ok(nackCount >= 2 && pliCount === 0, `${nackCount} requests for packets, and ${pliCount} for keyframes`);
+  const [{ nackCount }] = (await call('status')).video;
+  assert.ok(nackCount >= 2, `${nackCount} requests for packets`);
 });
 
 test('on a link that carries only the base level, Chromium shows true pictures with no keyframe', async (t) => {

@@ -13,3 +13,5 @@ I had thought that the tree must name the last position which the origin passed 
 **Cost.** If a sender is replaced while the packager is away, a hole of under 0.5 s can name frames that no viewer got either. The recording does lack them.
 
 **Tests.** `TestASendersLastMomentsAreAHoleIfThePackagerWasDown`, which was an expected failure, and `TestAMomentAtATakesEndsIsAHoleUnlessThePackagerSawTheChange`. One case of `TestARecorderThatStartsAgainStoresAndCountsWhatItMissed` said that a sender had reached 10 s, although its last frame lay at 9.8 s. It now names that frame. The fix was not tried on real processes.
+
+**Review.** A model reviewer who did not write the change checked that case. The fixture sends five frames a second and stops before 10 s, and the tree reports a frame's own position, so 9.8 s is what it would say. The old value now rightly makes a hole, which the test for 10.3 s covers. It is as strict.

@@ -62,3 +62,5 @@ A player that had enough buffer to jump a very short break now shows it, as a st
 ## The test
 
 `TestAShortBreakBetweenSendersLeavesNoHoleInAPlayersBuffer` in `internal/packager/hls`. It replaces an expected failure, which asked that no gap be listed. Gaps are still listed, since their numbers must be the same at every packager, and the new test checks the media instead.
+
+**Review.** A model reviewer who did not write the change found the new test stricter in kind, since it reads the media. But at the two longer breaks the old sender's parts were no longer listed, so their check crossed no break. It now also looks 0.7 s after each, and counts the lists that lead across.

@@ -7,11 +7,13 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/pion/webrtc/v4/pkg/media/ivfreader"
@@ -31,15 +33,19 @@ var encoders = map[string]string{
 
 func main() {
 	options := client.PublishOptions{Token: os.Getenv("SPILLWAY_TOKEN"), Trail: new(time.Duration), Wait: true}
-	var layers [][][]byte
-	for _, argument := range os.Args[2:] {
+	layers := make([][][]byte, len(os.Args[2:]))
+	var making sync.WaitGroup
+	for layer, argument := range os.Args[2:] {
 		codec, height, _ := strings.Cut(argument, ":")
-		frames := film(testkit.Must(strconv.Atoi(height)))
-		if codec != "H264" {
-			frames = convert(frames, encoders[codec])
-		}
-		options.LayerCodecs, layers = append(options.LayerCodecs, codec), append(layers, frames)
+		options.LayerCodecs = append(options.LayerCodecs, codec)
+		making.Go(func() {
+			if layers[layer] = film(testkit.Must(strconv.Atoi(height))); codec != "H264" {
+				layers[layer] = convert(layers[layer], encoders[codec])
+			}
+		})
 	}
+	making.Wait()
+	fmt.Println("publishing")
 	publisher := testkit.Must(client.Publish(context.Background(), os.Args[1], options))
 	defer publisher.Close()
 	for n, began := 0, time.Now(); n < seconds*frameRate; n++ {
