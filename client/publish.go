@@ -26,7 +26,7 @@ const payloadBytes = 1200 - publish.Overhead
 // PublishOptions describe a stream. The zero value is one layer of H.264 without sound.
 type PublishOptions struct {
 	Token string
-	// Codec is "H264", without B-frames, "VP8" or "AV1".
+	// Codec is "H264" or "H265", without B-frames; "VP8"; or "AV1".
 	Codec string
 	// Layers is the number of simulcast layers, up to 3. Spillway ranks them by what they carry.
 	Layers int
@@ -60,7 +60,7 @@ type Picture struct {
 	// Captured is when the picture was taken: the same for all its layers, and on the same
 	// clock as the sound. The zero value means now.
 	Captured time.Time
-	// Data is an Annex B access unit, a VP8 frame, or an AV1 temporal unit whose OBUs have sizes. An H.264 keyframe must bring its parameter sets.
+	// Data is an Annex B access unit, a VP8 frame, or an AV1 temporal unit whose OBUs have sizes. A keyframe in Annex B must bring its parameter sets.
 	Data []byte
 }
 

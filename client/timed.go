@@ -4,12 +4,11 @@ import (
 	"sync"
 
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/media/codec/av1"
-	"spillway.example/spillway/internal/media/codec/h264"
+	"spillway.example/spillway/internal/media/codec"
 	"spillway.example/spillway/internal/media/timed"
 )
 
-// SEI is a message that an encoder has put in an H.264 picture, or the like of one in AV1.
+// SEI is a message that an encoder has put in an H.264 or H.265 picture, or the like of one in AV1.
 type SEI struct {
 	// Type is the payload type: 4 for registered user data such as captions, 5 for unregistered user data, and so on.
 	Type int
@@ -28,11 +27,8 @@ func (f Frame) SEI() (messages []SEI) {
 }
 
 func (f Frame) allSEI(yield func(kind int, payload []byte) bool) {
-	switch f.Codec {
-	case media.H264.String():
-		h264.SEI(f.Data)(yield)
-	case media.AV1.String():
-		av1.SEI(f.Data)(yield)
+	if carrier := codec.CarrierOf(media.CodecNamed(f.Codec)); carrier != nil {
+		carrier.SEI(f.Data)(yield)
 	}
 }
 

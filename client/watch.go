@@ -15,6 +15,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/client/viewer"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/timed"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -41,8 +42,8 @@ type WatchOptions struct {
 	Wait bool
 	// Mute leaves out the sound.
 	Mute bool
-	// AV1 says that the program can decode that. It then gets AV1 wherever the stream has it.
-	AV1 bool
+	// AV1 and H265 say that the program can decode those. It then gets the cheapest codec that the stream has.
+	AV1, H265 bool
 	// TCP takes the media over TCP from the start. Otherwise TCP is used when UDP gets no answer.
 	TCP bool
 	// OnRefusal hears why there is no picture while the viewer keeps trying: each refusal, and within 3 s its own reasons
@@ -108,8 +109,11 @@ func (o WatchOptions) config(endpoint string) (viewer.Config, error) {
 	if o.Mute {
 		offer = viewer.NewOffer(streams, 0)
 	}
+	if o.H265 {
+		offer = offer.With(media.H265)
+	}
 	if o.AV1 {
-		offer = offer.WithAV1()
+		offer = offer.With(media.AV1)
 	}
 	identity, err := transport.NewIdentity()
 	return viewer.Config{

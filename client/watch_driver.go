@@ -18,7 +18,7 @@ import (
 // Frame is one picture or one packet of sound, ready for a decoder. The receiver owns it.
 type Frame struct {
 	Stream string
-	Codec  string // "H264", "VP8", "AV1" or "opus"
+	Codec  string // "H264", "H265", "VP8", "AV1" or "opus"
 	// Key marks a frame that needs no earlier one. Sound always is.
 	Key bool
 	// Timestamp is the RTP timestamp: 90 kHz for video and 48 kHz for sound.

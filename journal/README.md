@@ -18,6 +18,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [One order for every shortage](meeting-a-shortage.md)
 - [Several codecs in one stream](several-codecs.md)
 - [AV1](av1.md)
+- [H.265](h265.md)
 - [The last flight of an encoder's handshake](last-flight.md)
 - [When a publisher gives its origin up](publishing-again.md)
 - [What is taken from an offer](offers.md)

@@ -17,7 +17,7 @@ A test leaves out the marked frames of three real clips, and dav1d then gives th
 
 For the middle level, a frame reads every buffer that its header names, whether or not a block uses it. Only frames with a temporal id above 0 can be marked, so SVT-AV1, which writes none, has no middle level.
 
-A frame is whole if it has no hole, has its marker, ends no OBU halfway, shows one picture, and has tiles behind each frame header. Whether the last of several tile groups is there is not read from the bitstream. That needs the whole of an inter frame's header, with the sizes of its references. It matters only for a sender that sets the marker on a frame that it has cut short.
+A frame is whole if it has no hole, has its marker, ends no OBU halfway, shows one picture, and has all the tiles that each frame header counts. That count needs the picture's size. Where a picture borrows it from a reference, and the sizes in its group differ, any group of tiles is taken for all.
 
 The clips are 48 frames of `testsrc2=s=160x96:r=30`, made by ffmpeg 8 with `-g 32` and:
 
@@ -36,3 +36,34 @@ In H.264 a message is a payload of its own. In AV1 that would end a frame for Ch
 Nearly every browser offers AV1, and a session's formats go to its backups. An edge of 0.7.1 indexes an array of four with each format's codec, so it would have crashed on the first viewer that it backed up. The newer codecs therefore travel in a field of their own, which it skips.
 
 A sender that offers AV1 beside another codec still gets the other, as it did before. Otherwise an upgrade would have changed its codec, and shut out the viewers who lack AV1.
+
+An edge of 0.7.1 refuses the viewers of a stream that has only AV1, and drops any such frame for a session that it already has. Its packager names the stream as unsupported. That is from reading its code.
+
+## The saving
+
+Two generated game scenes of 8 s at 720p30 were encoded at four rates each, with a keyframe every 2 s and one thread. These are mean changes of bitrate at equal PSNR and SSIM against x264 `veryfast` `zerolatency`.
+The cores are for the flying camera at 2 Mbit/s, on a busy machine. No camera footage was at hand, and this ffmpeg has no VMAF.
+
+| Encoder | Flying camera | Fixed camera | Cores |
+|---|---|---|---|
+| SVT-AV1 4.2, `rtc=1`, preset 8 | −33%, −18% | −38%, −33% | 1.3 |
+| Preset 9 | −28%, −15% | −31%, −28% | 0.9 |
+| Preset 9, reordered | −42%, −37% | −63%, −63% | 1.0 |
+| x265 `superfast` | −36%, −19% | −24%, −6% | 2.1 |
+
+The mean of preset 8's four figures is −30%. So the lab's `screens` gives its AV1 ladder 0.7 of the rates.
+
+## The gateway
+
+A track's codec decides its layer's, so an encoder's two ladders are simply six tracks. Several connections for one stream stay what they were, a sender and its standby: two clocks could not be aligned to a picture.
+
+`--ladder` reads AV1 from ffmpeg as IVF, since mediacommon and astits cannot read it from a transport stream. SVT-AV1 writes no captions, so they are carried past ffmpeg as they are for H.264.
+
+## The packager
+
+It takes one codec of a stream, the one that most players have. Offering both would double the renditions of every stored index, and Chromium's own player fails when it changes codec as it adapts.
+
+mediacommon 2.9.3 refused SVT-AV1's sequence header, and 2.11.0 reads it. Both refuse one with a decoder model, and OBUs with an extension, which Chromium's layers have. So samples are made by our own code.
+For the header, the library gets a copy of the same length without that model, and the true bytes are put back afterwards.
+
+An initialisation section's name says its codec, so a replay can choose its black picture without reading a file. `export` refuses a recording whose codec changes, and names the two ranges to ask for: MP4 allows several sample entries, but they are not known to play.

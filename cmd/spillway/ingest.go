@@ -25,7 +25,7 @@ type ingestCommand struct {
 	TLSKey  string `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
 	// A ladder takes any source, and gives viewers on slow links a layer to step down to. It is off by default because it costs
 	// cores, delay and a generation of quality. Turn it on if the encoder cannot send what viewers need (journal/ingest-gateway.md).
-	Rungs ladderFlag `name:"ladder" help:"Have ffmpeg encode each feed in three layers, which takes B-frames, HEVC and interlaced video too. It may be followed by HEIGHT:KBIT,... (default: 360:600,720:2000,1080:6000)."`
+	Rungs ladderFlag `name:"ladder" help:"Have ffmpeg encode each feed in three layers, which takes B-frames, MPEG-2 and interlaced video too. It may be followed by HEIGHT:KBIT,... (default: 360:600,720:2000,1080:6000), with up to three more as HEIGHT:KBIT:av1."`
 }
 
 func (c *ingestCommand) Run(ctx context.Context, log *slog.Logger) error {

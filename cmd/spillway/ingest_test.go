@@ -18,6 +18,8 @@ func TestIngestNamesABadSetting(t *testing.T) {
 		door + " --trail 500":                          "such as 500ms",
 		"--ladder" + door:                              "--ladder needs ffmpeg",
 		"--ladder 180:300,360:800" + door:              "--ladder needs ffmpeg",
+		"--ladder 360:600,360:400:av1" + door:          "--ladder needs ffmpeg",
+		"--ladder 360:400:vp9" + door:                  "or HEIGHT:KBIT:av1",
 		"--ladder=720p" + door:                         "is not HEIGHT:KBIT",
 	} {
 		if output, _ := run(t, nil, strings.Fields("ingest --ffmpeg /nowhere "+line)...); !strings.Contains(output, want) {

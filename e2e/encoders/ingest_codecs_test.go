@@ -14,12 +14,15 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 )
 
-// liveAV1 has the manual's settings.
-const liveAV1 = "-c:v libsvtav1 -preset 9 -svtav1-params lp=1:rc=2:pred-struct=1:rtc=1 -b:v 300k -g 30 "
+// These have the manual's settings, for a small picture on one thread.
+const (
+	liveAV1  = "-c:v libsvtav1 -preset 8 -svtav1-params lp=1:rc=2:pred-struct=1:rtc=1:buf-sz=500:buf-initial-sz=300:buf-optimal-sz=300:max-intra-bitrate-pct=700 -b:v 300k -g 30 "
+	liveH265 = "-c:v libx265 -preset superfast -tune zerolatency -pix_fmt yuv420p -x265-params pools=1:log-level=error:open-gop=0 -g 30 "
+)
 
 func joinWithAnyCodec(t *testing.T, layers ...int) *client.Viewer {
 	t.Helper()
-	return watchWith(t, endpoint(t, door(), "whep"), client.WatchOptions{Token: fleet.ViewToken, Wait: true, AV1: true, Layers: layers})
+	return watchWith(t, endpoint(t, door(), "whep"), client.WatchOptions{Token: fleet.ViewToken, Wait: true, AV1: true, H265: true, Layers: layers})
 }
 
 func TestIngestPassesNewerCodecsOnPictureForPicture(t *testing.T) {
@@ -27,6 +30,8 @@ func TestIngestPassesNewerCodecsOnPictureForPicture(t *testing.T) {
 	g := startGateway(t, door())
 	for name, c := range map[string]struct{ scheme, options string }{
 		"av1-without-delay": {"rtmp", liveAV1},
+		"h265-by-rtmp":      {"rtmp", liveH265},
+		"h265-by-srt":       {"srt", liveH265},
 		"av1-reordered":     {"rtmp", "-c:v libsvtav1 -preset 11 -svtav1-params lp=1 -g 30 "},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -68,4 +73,21 @@ func wantLadders(t *testing.T, heights ...int) {
 	if sender := senderOf(t); len(sender.Warnings) > 0 {
 		t.Errorf("the operator sees %+v", sender)
 	}
+}
+
+func TestIngestMakesALadderInEachCodec(t *testing.T) {
+	t.Parallel()
+	g := startGateway(t, "--ladder", "90:100,180:300,90:70:av1,180:210:av1", door())
+	publish(t, g.ffmpeg("rtmp", target(t), liveInputs+plainH264+"-c:a aac"))
+	wantLadders(t, 90, 90, 180, 180)
+}
+
+// Its markers are not vouched for.
+func TestGStreamerPlaysInH265(t *testing.T) {
+	t.Parallel()
+	front := uplink(t)
+	publish(t, withToken(exec.Command(webrtcbin, endpoint(t, front.URL(), "whip"), "h265")))
+	front.Set(lossy)
+	decode(t, watch(t, joinWithAnyCodec(t)))
+	wantHealthy(t)
 }

@@ -121,6 +121,8 @@ func container(pictures []client.Frame) (format string, file []byte) {
 	switch pictures[0].Codec {
 	case "AV1":
 		format = "obu"
+	case "H265":
+		format = "hevc"
 	case "VP8":
 		format, file = "ivf", []byte("DKIF\x00\x00\x20\x00VP80")
 		for _, field := range []uint32{0 /* size */, frameRate, 1, uint32(len(pictures)), 0} {

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Publish over WHIP with GStreamer's webrtcbin, in one layer.
 
-Usage: WHIP_TOKEN=... webrtcbin.py URL [vp8|h264]
+Usage: WHIP_TOKEN=... webrtcbin.py URL [vp8|h264|h265]
 
 Replace the two test sources with real ones. Ctrl-C ends the stream.
 """
@@ -18,6 +18,9 @@ ENCODERS = {
     " ! application/x-rtp,media=video,encoding-name=VP8,clock-rate=90000,payload=96",
     "h264": "openh264enc bitrate=1500000 gop-size={period} ! h264parse ! rtph264pay"
     " ! application/x-rtp,media=video,encoding-name=H264,clock-rate=90000,payload=96",
+    "h265": "x265enc tune=zerolatency speed-preset=ultrafast bitrate=1000 key-int-max={period} option-string=pools=1"
+    " ! h265parse ! rtph265pay config-interval=-1"
+    " ! application/x-rtp,media=video,encoding-name=H265,clock-rate=90000,payload=96",
 }
 
 PIPELINE = """

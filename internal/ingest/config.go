@@ -77,7 +77,7 @@ type tools struct {
 func (c *Config) findTools(ctx context.Context) (t tools, err error) {
 	t.ffmpeg, t.noOpus = ffmpeg.Find(ctx, c.FFmpeg, "libopus")
 	if t.ladder = c.Ladder; t.ladder != nil {
-		if t.ffmpeg, err = ffmpeg.Find(ctx, c.FFmpeg, "libx264"); err != nil {
+		if t.ffmpeg, err = t.ladder.Find(ctx, c.FFmpeg); err != nil {
 			return t, fmt.Errorf("--ladder needs ffmpeg: %w", err)
 		}
 	}

@@ -11,10 +11,11 @@ import (
 	"spillway.example/spillway/internal/media/codec"
 	"spillway.example/spillway/internal/media/codec/av1"
 	"spillway.example/spillway/internal/media/codec/h264"
+	"spillway.example/spillway/internal/media/codec/h265"
 )
 
 // carried has the video codecs that can pass untouched.
-var carried = map[feed.Codec]media.Codec{feed.H264: media.H264, feed.AV1: media.AV1}
+var carried = map[feed.Codec]media.Codec{feed.H264: media.H264, feed.AV1: media.AV1, feed.HEVC: media.H265}
 
 var (
 	errBFrames    = needsLadder("the video has B-frames", "set the encoder's B-frames to 0")
@@ -30,8 +31,13 @@ func checkFitness(recutter codec.Recutter, p feed.Packet, frame *media.Frame, er
 	if recutter, isH264 := recutter.(*h264.Recutter); isH264 {
 		return checkH264(recutter, p, frame)
 	}
+	hevc, isH265 := recutter.(*h265.Recutter)
 	switch {
-	case errors.Is(err, av1.ErrProfile):
+	case errors.Is(err, h265.ErrReordered), isH265 && hevc.MayReorder() && p.PTS > p.DTS: // as in checkSequence
+		return errBFrames
+	case errors.Is(err, h265.ErrInterlaced):
+		return errInterlaced
+	case errors.Is(err, av1.ErrProfile), errors.Is(err, h265.ErrProfile):
 		return needsLadder("the video is not in its codec's Main profile", "set the encoder to 4:2:0, with 8 or 10 bits")
 	case errors.Is(err, av1.ErrSpatial):
 		return needsLadder("the video has spatial layers", "send each size as a track of its own")

@@ -71,6 +71,9 @@ func (p *pipeline) setTracks(tracks []feed.Track) error {
 	if err != nil {
 		return err
 	}
+	if len(layers) > 0 && layers[0].Newer() && !slices.Contains(layers, media.H264) {
+		p.main.log.Warn("viewers who lack the feed's codec will be refused; send H.264 beside it, or start the gateway with --ladder", "codecs", media.CodecsOf(layers...).String())
+	}
 	maps.DeleteFunc(p.routes, func(_ int, r *route) bool {
 		gone := !slices.Contains(places, r.place)
 		if gone {

@@ -45,7 +45,7 @@ func newRoute(at place, out *outlet, tools tools) (*route, error) {
 	case carried[codec] != 0:
 		r.sink = videoSink(out, at.layer, carried[codec])
 	case at.track.Video:
-		return nil, needsLadder("the video is "+string(codec), "set the encoder to H.264 or AV1")
+		return nil, needsLadder("the video is "+string(codec), "set the encoder to H.264, HEVC or AV1")
 	case codec == feed.Opus:
 		r.sink = audioSink(out)
 	case !convertible:

@@ -4,7 +4,10 @@
 // of its video codecs a ladder of up to three layers. A group is a keyframe and the deltas after it.
 package media
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 // StreamID names one sender's stream.
 type StreamID struct {
@@ -23,6 +26,7 @@ const (
 	VP8
 	Opus
 	AV1
+	H265
 	// CodecLimit is above every codec.
 	CodecLimit
 )
@@ -38,8 +42,23 @@ func (c Codec) String() string {
 		return "opus"
 	case AV1:
 		return "AV1"
+	case H265:
+		return "H265"
 	}
 	return "unknown"
+}
+
+// IsVideo reports whether the codec is one of video that this release knows.
+func (c Codec) IsVideo() bool { return c > 0 && c < CodecLimit && c != Opus }
+
+// CodecNamed returns the codec that has a name in SDP, or zero.
+func CodecNamed(name string) Codec {
+	for c := Codec(1); c < CodecLimit; c++ {
+		if strings.EqualFold(name, c.String()) {
+			return c
+		}
+	}
+	return 0
 }
 
 // TrackID is a slot of a publication: a video layer below VideoTracks, or Audio.

@@ -11,7 +11,7 @@ import (
 	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/media/codec/av1"
+	"spillway.example/spillway/internal/media/codec"
 	"spillway.example/spillway/internal/media/timed"
 )
 
@@ -37,14 +37,15 @@ type carrier struct {
 func (c *carrier) join(stream *timed.Stream, latest timed.Message) {
 	stream.Add(timed.Entry{Message: latest})
 	c.stream, c.posts, c.writer = stream, rate.NewLimiter(messagesPerSecond, messageBurst), timed.NewWriter(stream.Log().Latest())
-	c.writer.AddToAV1 = av1.WithUserData
 	c.carried.Store(c.writer.Carried())
 }
 
 // write puts messages into a frame. Even a sender on air can have a keyframe that may begin a publication:
 // it holds its frames back for a rival, and begins anew if that one wins and then goes.
 func (c *carrier) write(now mono.Time, frame *media.Frame, orders *election.Orders) {
-	c.writer.Write(now, frame, c.stream.Log(), orders.Settled&(1<<frame.Track) == 0)
+	if carrier := codec.CarrierOf(frame.Codec); carrier != nil {
+		c.writer.Write(now, frame, carrier, c.stream.Log(), orders.Settled&(1<<frame.Track) == 0)
+	}
 	c.carried.Store(c.writer.Carried())
 }
 
@@ -113,7 +114,7 @@ func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 	case repeated != nil:
 		return copyOf(repeated), nil
 	case !s.takesMessages.Load():
-		return timed.Copy{}, signal.Refuse(signal.UnsupportedCodec, "messages travel in H.264 or AV1 video, and %s has none", post.Stream.Stream)
+		return timed.Copy{}, signal.Refuse(signal.UnsupportedCodec, "messages travel in H.264, H.265 or AV1 video, and %s has none", post.Stream.Stream)
 	case len(log.Owed().After(c.carried.Load())) >= timed.MaxWaiting:
 		return timed.Copy{}, signal.Refuse(signal.RateLimited, "%d messages are waiting for the stream's next frame", timed.MaxWaiting)
 	case len(log.Owed().After(c.sent.Load())) >= timed.MaxUnsent:

@@ -75,6 +75,8 @@ func newTrack(slot media.TrackID, layers int, input *offer.Input, line *timeline
 	if recutter, isH264 := t.recutter.(*h264.Recutter); isH264 {
 		t.prover = &prover{reading: reading, slot: slot, recutter: recutter}
 		config.Examine = t.prover.examine
+	} else if slot != media.Audio {
+		config.ExactMarkers = reading.exactMarkers
 	}
 	if input.RTXPayloadType == 0 {
 		config.Repairs = assemble.Plain

@@ -15,8 +15,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/media/codec/av1"
-	"spillway.example/spillway/internal/media/timed"
+	"spillway.example/spillway/internal/media/codec"
 )
 
 const (
@@ -46,13 +45,11 @@ func (s *Sampler) Digest(frame *media.Frame) (digest int64) {
 	}
 	var sum uint32
 	payloads := frame.Payloads
-	if frame.Codec == media.AV1 {
-		payloads = [][]byte{av1.Coded(payloads)}
+	if carrier := codec.CarrierOf(frame.Codec); carrier != nil { // each origin adds messages to frames of its own choice
+		payloads = carrier.Coded(payloads)
 	}
 	for _, payload := range payloads {
-		if !timed.IsUnit(payload) { // each origin adds those to frames of its own choice
-			sum = crc32.Update(sum, crc32.IEEETable, payload)
-		}
+		sum = crc32.Update(sum, crc32.IEEETable, payload)
 	}
 	if digest = int64(sum); frame.Track == media.Audio {
 		before := cmp.Or(s.lastAudio, sum)

@@ -33,14 +33,7 @@ type Format struct {
 }
 
 // Codec returns the format's codec, or 0 if Spillway does not carry it.
-func (f Format) Codec() media.Codec {
-	for _, codec := range []media.Codec{media.H264, media.VP8, media.AV1, media.Opus} {
-		if strings.EqualFold(f.Name, codec.String()) {
-			return codec
-		}
-	}
-	return 0
-}
+func (f Format) Codec() media.Codec { return media.CodecNamed(f.Name) }
 
 // Source is an SSRC and the one that repairs it. Either is 0 if it is not signalled.
 type Source struct{ SSRC, RTX uint32 }

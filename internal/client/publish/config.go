@@ -16,6 +16,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec"
 )
 
 // Overhead is the most that a packet adds to its payload: 12 bytes of RTP header, 16 of
@@ -84,8 +85,8 @@ func (c *Config) validate() error {
 	layers := map[media.Codec]int{}
 	for _, layer := range c.Layers {
 		codec := c.codecOf(layer)
-		if codec != media.H264 && codec != media.VP8 && codec != media.AV1 {
-			return errors.New("the video codec must be H264, VP8 or AV1")
+		if !codec.IsVideo() {
+			return errors.New("the video codec must be H264, VP8, AV1 or H265")
 		}
 		if layers[codec]++; layers[codec] > media.MaxLayers {
 			return fmt.Errorf("a stream has 1 to %d layers in each codec, and %v has more", media.MaxLayers, codec)
@@ -104,8 +105,8 @@ func (c *Config) codecOf(layer Layer) media.Codec { return cmp.Or(layer.Codec, c
 
 // vouchesForMarkers reports whether the URL is to say markers=exact.
 func (c *Config) vouchesForMarkers() bool {
-	hasH264 := c.Codec == media.H264 || slices.ContainsFunc(c.Layers, func(l Layer) bool { return l.Codec == media.H264 })
-	return hasH264 && !c.UnstatedMarkers && !slices.ContainsFunc(c.Layers, func(l Layer) bool { return l.Marks != nil })
+	sliced := func(l Layer) bool { return codec.FramingOf(c.codecOf(l)) == codec.BySlices }
+	return (sliced(Layer{}) || slices.ContainsFunc(c.Layers, sliced)) && !c.UnstatedMarkers && !slices.ContainsFunc(c.Layers, func(l Layer) bool { return l.Marks != nil })
 }
 
 // rids returns the layers' names, or nothing for a lone layer, which is signalled by its SSRC.

@@ -60,13 +60,18 @@ func NewOffer(streams, sounds int) Offer { return offerOf(video, streams, sounds
 // BrowserOffer is NewOffer with the other formats that a browser lists, so that it costs a server as much to read.
 func BrowserOffer(streams, sounds int) Offer { return offerOf(browserVideo, streams, sounds) }
 
-// WithAV1 returns the offer with AV1 first on every video line. A viewer then gets that wherever the stream has it.
-func (o Offer) WithAV1() Offer {
+// newer has the formats that a viewer offers only if it is told to.
+var newer = map[media.Codec]dial.Format{
+	media.AV1:  {Name: "AV1", PayloadType: 49, RTX: 50, Parameters: "level-idx=5;profile=0;tier=0"},
+	media.H265: {Name: "H265", PayloadType: 51, RTX: 52, Parameters: "level-id=180;profile-id=1;tier-flag=0;tx-mode=SRST"},
+}
+
+// With returns the offer with AV1 or H.265 first on every video line. A viewer then gets that wherever it is a stream's cheapest.
+func (o Offer) With(codec media.Codec) Offer {
 	lines := slices.Clone(o.lines)
 	for i, line := range lines {
 		if !line.Audio {
-			av1 := dial.Format{Name: media.AV1.String(), PayloadType: 49, RTX: 50, Parameters: "level-idx=5;profile=0;tier=0"}
-			lines[i] = dial.Line{Extensions: line.Extensions, Formats: append([]dial.Format{av1}, line.Formats...)}
+			lines[i].Formats = append([]dial.Format{newer[codec]}, line.Formats...)
 		}
 	}
 	return Offer{lines}

@@ -10,7 +10,7 @@ import (
 // A stream has a ladder of layers in each of its codecs. A viewer's ladder is made of those that it decodes. See journal/several-codecs.md.
 
 // byCost lists the video codecs by the bits that a picture takes, the cheapest first.
-var byCost = [...]media.Codec{media.AV1, media.H264, media.VP8}
+var byCost = [...]media.Codec{media.AV1, media.H265, media.H264, media.VP8}
 
 // slots is a set of video layers. Bit n stands for media.TrackID n.
 type slots uint8

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/media/codec/av1"
 	"spillway.example/spillway/internal/media/codec/h264"
 )
 
@@ -24,7 +25,7 @@ const (
 
 // carriesCaptions reports whether captionsOf knows the codec. ffmpeg looks after the captions of the others.
 func carriesCaptions(codec feed.Codec) bool {
-	return codec == feed.H264 || codec == feed.HEVC || codec == feed.MPEG2Video
+	return codec == feed.H264 || codec == feed.HEVC || codec == feed.MPEG2Video || codec == feed.AV1
 }
 
 // captionsOf returns a picture's captions as SEI units of H.264.
@@ -34,6 +35,10 @@ func captionsOf(codec feed.Codec, picture []byte) (units []byte) {
 			units = appendCaption(units, payload)
 		}
 		return true
+	}
+	if codec == feed.AV1 {
+		av1.Format{}.SEI(picture)(add)
+		return units
 	}
 	const h264SEI, hevcSEI, mpeg2UserData = 6, 39, 0xb2
 	for unit := range feed.Units(picture) {
@@ -79,8 +84,8 @@ func (q *captionQueue) add(next caption) {
 	slices.SortStableFunc(q.waiting, func(a, b caption) int { return cmp.Compare(a.pts, b.pts) })
 }
 
-// insert returns a picture of H.264 with the captions that are due, before its first slice. Those of pictures that ffmpeg has dropped go with it.
-func (q *captionQueue) insert(picture feed.Packet) (data []byte) {
+// insert returns a picture with the captions that are due, before its first slice. Those of pictures that ffmpeg has dropped go with it.
+func (q *captionQueue) insert(codec feed.Codec, picture feed.Packet) (data []byte) {
 	const rounding, lastSliceType = time.Millisecond, 5
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -90,6 +95,13 @@ func (q *captionQueue) insert(picture feed.Packet) (data []byte) {
 	}
 	if due == nil {
 		return picture.Data
+	}
+	if codec == feed.AV1 {
+		var payloads [][]byte
+		for _, payload := range h264.SEI(due) {
+			payloads = append(payloads, payload)
+		}
+		return av1.WithRegisteredData(picture.Data, payloads)
 	}
 	for unit := range feed.Units(picture.Data) {
 		if unit[0]&0x1f <= lastSliceType {

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/ingest/feed"
-	"spillway.example/spillway/internal/ingest/mpegts"
 )
 
 const (
@@ -45,8 +44,9 @@ func startChild(program Program, job Job, first time.Duration, emit func(output 
 	cmd, complaints := program.command(ctx, job.arguments()), new(tail)
 	cmd.Stderr, cmd.WaitDelay = complaints, time.Second
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "SPILLWAY_") }) // some are secrets
+	cmd.Env = append(cmd.Env, "SVT_LOG=1")                                                                                    // or its banner would fill the complaints
 	var pumps sync.WaitGroup
-	for output := range job.outputs {
+	for i, output := range job.outputs {
 		ours, theirs, err := os.Pipe()
 		if err != nil {
 			kill()
@@ -55,7 +55,7 @@ func startChild(program Program, job Job, first time.Duration, emit func(output 
 		defer theirs.Close()
 		context.AfterFunc(ctx, func() { ours.Close() })
 		cmd.ExtraFiles = append(cmd.ExtraFiles, theirs)
-		pumps.Go(func() { c.readOutput(mpegts.NewReader(ours), output, emit) })
+		pumps.Go(func() { c.readOutput(output.newReader(ours), i, output.video, emit) })
 	}
 	stdin, err := cmd.StdinPipe()
 	if err == nil {
@@ -94,9 +94,9 @@ func (c *child) writeInput(ctx context.Context, video feed.Codec, write func(fee
 	}
 }
 
-func (c *child) readOutput(source feed.Source, output int, emit func(int, feed.Packet)) {
+func (c *child) readOutput(read func() (feed.Packet, error), output int, video feed.Codec, emit func(int, feed.Packet)) {
 	for {
-		packet, err := source.Read()
+		packet, err := read()
 		if err != nil {
 			return
 		}
@@ -105,7 +105,7 @@ func (c *child) readOutput(source feed.Source, output int, emit func(int, feed.P
 			c.reached.Store(int64(packet.PTS))
 			c.yielded.Store(true)
 		}
-		packet.Data = c.captions[output].insert(packet)
+		packet.Data = c.captions[output].insert(video, packet)
 		emit(output, packet)
 	}
 }

@@ -78,16 +78,23 @@ func TestAACInLATMIsConverted(t *testing.T) {
 	}
 }
 
+func inEachCodec(t *testing.T, test func(*testing.T, feed.Codec)) {
+	for _, codec := range []feed.Codec{feed.H264, feed.AV1} {
+		t.Run(string(codec), func(t *testing.T) { test(t, codec) })
+	}
+}
+
 // makeLayer passes some small pictures through a ladder, each after an edit, and returns those that come out.
-func makeLayer(t *testing.T, rate string, pictures, wanted int, edit func(*feed.Packet)) (layer []feed.Packet) {
+func makeLayer(t *testing.T, codec feed.Codec, rate string, pictures, wanted int, edit func(*feed.Packet)) (layer []feed.Packet) {
 	t.Helper()
-	program, err := Find(t.Context(), "ffmpeg", "libx264")
+	ladder := Ladder{{90, 100, codec}}
+	program, err := ladder.Find(t.Context(), "ffmpeg")
 	if err != nil {
 		t.Skip(err)
 	}
 	encode := "-v error -f lavfi -i testsrc2=s=160x90:r=" + rate + " -frames 200 -c:v libx264 -tune zerolatency -f mpegts -"
 	source := mpegts.NewReader(bytes.NewReader(testkit.Must(exec.CommandContext(t.Context(), string(program), strings.Fields(encode)...).Output())))
-	job, _ := Ladder{{90, 100, feed.H264}}.From(feed.H264)
+	job, _ := ladder.From(feed.H264)
 	made := make(chan feed.Packet, pictures)
 	converter := NewConverter(program, job, func(_ int, p feed.Packet) { made <- p }, slog.New(slog.DiscardHandler))
 	defer converter.Close()
@@ -108,16 +115,18 @@ func makeLayer(t *testing.T, rate string, pictures, wanted int, edit func(*feed.
 }
 
 func TestEachPictureOfALadderKeepsItsCaptions(t *testing.T) {
-	pairs := func(pts time.Duration) string { // one for each field
-		return fmt.Sprintf("\xb5\x00\x31GA94\x03\x42\xff\xfcAB\xfd%02d\xff", pts.Round(time.Millisecond).Milliseconds()%100)
-	}
-	layer := makeLayer(t, "60", 60, 50, func(p *feed.Packet) { p.Data = append(appendCaption(nil, []byte(pairs(p.PTS))), p.Data...) })
-	kept := slices.DeleteFunc(layer, func(p feed.Packet) bool {
-		return !bytes.Contains(p.Data, []byte(pairs(p.PTS))) || bytes.Count(p.Data, []byte("GA94")) != 1
+	inEachCodec(t, func(t *testing.T, codec feed.Codec) {
+		pairs := func(pts time.Duration) string { // one for each field
+			return fmt.Sprintf("\xb5\x00\x31GA94\x03\x42\xff\xfcAB\xfd%02d\xff", pts.Round(time.Millisecond).Milliseconds()%100)
+		}
+		layer := makeLayer(t, codec, "60", 60, 50, func(p *feed.Packet) { p.Data = append(appendCaption(nil, []byte(pairs(p.PTS))), p.Data...) })
+		kept := slices.DeleteFunc(layer, func(p feed.Packet) bool {
+			return !bytes.Contains(p.Data, []byte(pairs(p.PTS))) || bytes.Count(p.Data, []byte("GA94")) != 1
+		})
+		if len(kept) != 50 {
+			t.Errorf("%d of 50 pictures have their captions", len(kept))
+		}
 	})
-	if len(kept) != 50 {
-		t.Errorf("%d of 50 pictures have their captions", len(kept))
-	}
 }
 
 func TestCaptionsOfEachCodecBecomeTheSameUnit(t *testing.T) {
@@ -132,17 +141,21 @@ func TestCaptionsOfEachCodecBecomeTheSameUnit(t *testing.T) {
 }
 
 func TestALadderHoldsNoSlideBack(t *testing.T) {
-	for _, rate := range []string{"1", "4", "1/5"} {
-		if layer := makeLayer(t, rate, 6, 6, func(*feed.Packet) {}); len(layer) < 6 {
-			t.Errorf("at %s a second, it holds %d slides back", rate, 6-len(layer))
+	inEachCodec(t, func(t *testing.T, codec feed.Codec) {
+		for _, rate := range []string{"1", "4", "1/5"} {
+			if layer := makeLayer(t, codec, rate, 6, 6, func(*feed.Packet) {}); len(layer) < 6 {
+				t.Errorf("at %s a second, it holds %d slides back", rate, 6-len(layer))
+			}
 		}
-	}
+	})
 }
 
 func TestSlidesThatStateAFullFrameRateComeOutAtOnce(t *testing.T) {
-	if layer := makeLayer(t, "30", 5, 5, func(p *feed.Packet) { p.PTS, p.DTS = 30*p.PTS, 30*p.DTS }); len(layer) < 5 {
-		t.Errorf("%d of 5 slides have come out", len(layer))
-	}
+	inEachCodec(t, func(t *testing.T, codec feed.Codec) {
+		if layer := makeLayer(t, codec, "30", 5, 5, func(p *feed.Packet) { p.PTS, p.DTS = 30*p.PTS, 30*p.DTS }); len(layer) < 5 {
+			t.Errorf("%d of 5 slides have come out", len(layer))
+		}
+	})
 }
 
 func TestASourceThatTurnsToSlidesAndBackGetsANewChildEachTime(t *testing.T) {
@@ -201,4 +214,20 @@ func TestAChildHasTimeForTheBacklogOfAStalledFeed(t *testing.T) {
 			t.Error("a child that hangs is kept")
 		}
 	}
+}
+
+// RTMP rounds timestamps to milliseconds, and a camera's wander.
+func TestALadderOfUnevenPicturesHasKeyframesEveryTwoSeconds(t *testing.T) {
+	inEachCodec(t, func(t *testing.T, codec feed.Codec) {
+		count := 0
+		layer := makeLayer(t, codec, "30", 150, 140, func(p *feed.Packet) {
+			count++
+			p.PTS = p.PTS.Round(time.Millisecond) + time.Duration(count*count%7)*time.Millisecond
+			p.DTS = p.PTS
+		})
+		keys := slices.DeleteFunc(slices.Clone(layer), func(p feed.Packet) bool { return !feed.IsEntryPoint(codec, p.Data) })
+		if len(layer) != 140 || len(keys) != 3 || (keys[2].PTS-keys[0].PTS-4*time.Second).Abs() > 80*time.Millisecond {
+			t.Errorf("%d pictures have come, with %d keyframes", len(layer), len(keys))
+		}
+	})
 }

@@ -1,4 +1,4 @@
-// Package ffmpeg converts a track in an ffmpeg child process: audio to Opus or AAC, or video to a ladder of H.264 layers.
+// Package ffmpeg converts a track in an ffmpeg child process: audio to Opus or AAC, or video to a ladder of H.264 and AV1 layers.
 // Timestamps pass through the child, so its output stays in sync with the feed's other tracks.
 package ffmpeg
 
@@ -47,9 +47,9 @@ func Find(ctx context.Context, name, encoder string) (Program, error) {
 
 // Job describes a conversion of one track into one or more.
 type Job struct {
-	input   string   // ffmpeg's options for the input
-	filters string   // and those between the input and the outputs
-	outputs []string // and those of each output
+	input   string // ffmpeg's options for the input
+	filters string // and those between the input and the outputs
+	outputs []output
 	// newWriter returns a function that writes packets to ffmpeg in the input's format.
 	newWriter func(io.Writer) func(feed.Packet) error
 	// video is the input's codec, or empty for audio. ffmpeg can begin with any packet of audio, and makes nothing faulty of those after a loss.
@@ -58,11 +58,33 @@ type Job struct {
 	forSlides func(interval time.Duration) Job
 }
 
+// output is one track that a job makes.
+type output struct {
+	options string
+	video   feed.Codec // empty for audio
+}
+
+// container returns ffmpeg's options for that. AV1 cannot be read from a transport stream.
+func (o output) container() string {
+	if o.video == feed.AV1 {
+		return "-f ivf -flush_packets 1"
+	}
+	return outputOptions
+}
+
+// newReader returns a function that reads the output's packets.
+func (o output) newReader(r io.Reader) func() (feed.Packet, error) {
+	if o.video == feed.AV1 {
+		return newIVFReader(r)
+	}
+	return mpegts.NewReader(r).Read
+}
+
 func (j Job) arguments() []string {
 	const firstOutputFD = 3
 	arguments := strings.Fields("-nostdin -v error -copyts " + j.input + " -i pipe:0 " + j.filters)
-	for i, options := range j.outputs {
-		arguments = append(arguments, strings.Fields(fmt.Sprintf("%s %s pipe:%d", options, outputOptions, firstOutputFD+i))...)
+	for i, output := range j.outputs {
+		arguments = append(arguments, strings.Fields(fmt.Sprintf("%s %s pipe:%d", output.options, output.container(), firstOutputFD+i))...)
 	}
 	return arguments
 }
@@ -87,7 +109,7 @@ func audioJob(from feed.Codec, encoder string) Job {
 		// stretches by up to 100 samples a second for a sample clock that drifts, and fills gaps of over 100 ms with silence.
 		// Without flags=res it would start afresh, with a step in its timestamps, when it first stretches.
 		filters:   "-filter_threads 1 -af aresample=48000:flags=res:async=100:min_comp=0.01:min_hard_comp=0.1",
-		outputs:   []string{"-ac 2 " + encoder},
+		outputs:   []output{{options: "-ac 2 " + encoder}},
 		newWriter: func(w io.Writer) func(feed.Packet) error { return mpegts.NewAudioWriter(w, from).Write },
 	}
 }

@@ -2,7 +2,7 @@ package ffmpeg
 
 import (
 	"cmp"
-	"encoding/binary"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -31,24 +31,70 @@ var decoders = map[feed.Codec]struct{ fourCC, options string }{
 	feed.H264: {"H264", ""}, feed.HEVC: {"HEVC", "-c:v hevc"}, feed.MPEG2Video: {"mpg2", ""}, feed.AV1: {"AV01", ""}, feed.VP9: {"VP90", ""},
 }
 
-// ParseLadder reads a list such as 360:600,720:2000.
+// ParseLadder reads a list such as 360:600,720:2000,720:1400:av1.
 func ParseLadder(text string) (ladder Ladder, err error) {
 	const minHeight, maxHeight, minKbit, maxKbit = 90, 2160, 50, 30_000
+	codecs, counts := map[string]feed.Codec{"": feed.H264, "h264": feed.H264, "av1": feed.AV1}, map[feed.Codec]int{}
 	for item := range strings.SplitSeq(text, ",") {
-		height, kbit, _ := strings.Cut(strings.TrimSpace(item), ":")
-		rung := Rung{Codec: feed.H264}
+		height, rest, _ := strings.Cut(strings.TrimSpace(item), ":")
+		kbit, codec, _ := strings.Cut(rest, ":")
+		rung := Rung{Codec: codecs[strings.ToLower(codec)]}
 		rung.Height, _ = strconv.Atoi(height) // what is no number is out of range
 		rung.Kbit, _ = strconv.Atoi(kbit)
-		if rung.Height < minHeight || rung.Height > maxHeight || rung.Kbit < minKbit || rung.Kbit > maxKbit {
-			return nil, fmt.Errorf("%q is not HEIGHT:KBIT, with a height of %d to %d and %d to %d kbit/s", item, minHeight, maxHeight, minKbit, maxKbit)
+		if rung.Height < minHeight || rung.Height > maxHeight || rung.Kbit < minKbit || rung.Kbit > maxKbit || rung.Codec == "" {
+			return nil, fmt.Errorf("%q is not HEIGHT:KBIT or HEIGHT:KBIT:av1, with a height of %d to %d and %d to %d kbit/s", item, minHeight, maxHeight, minKbit, maxKbit)
+		}
+		if counts[rung.Codec]++; counts[rung.Codec] > media.MaxLayers {
+			return nil, fmt.Errorf("a ladder has at most %d layers in each codec", media.MaxLayers)
 		}
 		ladder = append(ladder, rung)
 	}
-	if len(ladder) > media.MaxLayers {
-		return nil, fmt.Errorf("a ladder has at most %d layers", media.MaxLayers)
-	}
 	slices.SortStableFunc(ladder, func(a, b Rung) int { return cmp.Compare(a.Height, b.Height) })
 	return ladder, nil
+}
+
+// Find looks for an ffmpeg that can make the ladder. An older SVT-AV1 would ignore settings that it lacks, so that is tried.
+func (l Ladder) Find(ctx context.Context, name string) (program Program, err error) {
+	if l.has(feed.H264) {
+		if program, err = Find(ctx, name, "libx264"); err != nil {
+			return "", err
+		}
+	}
+	if !l.has(feed.AV1) {
+		return program, nil
+	}
+	if program, err = Find(ctx, name, "libsvtav1"); err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	trial := "-nostdin -v error -f lavfi -i color=s=160x90 -frames:v 1 " + Rung{Kbit: 100, Codec: feed.AV1}.encoder(0) + " -err_detect explode -f null -"
+	if err := program.command(ctx, strings.Fields(trial)).Run(); err != nil {
+		return "", fmt.Errorf("layers in AV1 take an ffmpeg with SVT-AV1 3.1 or later, and the one at %s has failed a trial (%w)", program, err)
+	}
+	return program, nil
+}
+
+func (l Ladder) has(codec feed.Codec) bool {
+	return slices.ContainsFunc(l, func(r Rung) bool { return r.Codec == codec })
+}
+
+// encoder returns ffmpeg's options for a layer. The interval is zero unless the source is slides, whose rate ffmpeg has no time to learn.
+// Both encoders stay below the bitrate where that is good enough. journal/av1.md has the measurements.
+func (r Rung) encoder(interval time.Duration) string {
+	if r.Codec == feed.AV1 {
+		options := fmt.Sprintf("-c:v libsvtav1 -preset 8 -b:v %dk -qmin 20 -svtav1-params lp=3:rc=2:pred-struct=1:rtc=1:scd=0"+
+			":buf-sz=500:buf-initial-sz=300:buf-optimal-sz=300:max-intra-bitrate-pct=700", r.Kbit)
+		if interval != 0 {
+			options += fmt.Sprintf(":fps-num=1000:fps-denom=%d", min(interval, time.Second).Milliseconds())
+		}
+		return options
+	}
+	options := fmt.Sprintf("-c:v libx264 -preset veryfast -tune zerolatency -threads 4 -profile:v high -bf 0 -crf 21 -maxrate %dk -bufsize %dk -sc_threshold 0 -forced-idr 1", r.Kbit, r.Kbit/2)
+	if interval != 0 {
+		options += fmt.Sprintf(" -x264-params fps=1000/%d", interval.Milliseconds())
+	}
+	return options
 }
 
 // From returns the job that makes the ladder from video of a codec, or false if it cannot take that codec.
@@ -56,15 +102,15 @@ func ParseLadder(text string) (ladder Ladder, err error) {
 func (l Ladder) From(codec feed.Codec) (Job, bool) {
 	_, known := decoders[codec]
 	// The rate control needs the frame rate, which ffmpeg learns from the first pictures.
-	job := l.job(codec, "-analyzeduration 300000 -fpsprobesize 6 -threads 3", "yadif=deint=interlaced,", "")
+	job := l.job(codec, "-analyzeduration 300000 -fpsprobesize 6 -threads 3", "yadif=deint=interlaced,", 0)
 	// That takes about a dozen. Each decoder thread after the first then holds a picture back, and so does the deinterlacer.
 	job.forSlides = func(interval time.Duration) Job {
-		return l.job(codec, "-probesize 32 -fpsprobesize 0 -threads 1", "", fmt.Sprintf(" -x264-params fps=1000/%d", interval.Milliseconds()))
+		return l.job(codec, "-probesize 32 -fpsprobesize 0 -threads 1", "", interval)
 	}
 	return job, known
 }
 
-func (l Ladder) job(codec feed.Codec, input, firstFilter, encoder string) Job {
+func (l Ladder) job(codec feed.Codec, input, firstFilter string, interval time.Duration) Job {
 	decoder := decoders[codec]
 	job := Job{
 		input:     input + " -flags -output_corrupt -f ivf " + decoder.options,
@@ -76,29 +122,13 @@ func (l Ladder) job(codec feed.Codec, input, firstFilter, encoder string) Job {
 		height := fmt.Sprintf("%d*min(1,ih/%d)", rung.Height, l[len(l)-1].Height)
 		split += fmt.Sprintf("[in%d]", i)
 		scales += fmt.Sprintf(";[in%d]scale=w='2*round(%[2]s*dar/2)':h='2*round(%[2]s/2)',setsar=1,format=yuv420p[out%[1]d]", i, height)
-		job.outputs = append(job.outputs, fmt.Sprintf("-map [out%d] -fps_mode passthrough -enc_time_base 1/90000"+
-			" -c:v libx264 -preset veryfast -tune zerolatency -threads 4 -profile:v high -bf 0 -crf 21 -maxrate %dk -bufsize %dk"+
-			" -g 9999 -sc_threshold 0 -forced-idr 1 -force_key_frames expr:isnan(prev_forced_t)+gte(t,prev_forced_t+1.995)", i, rung.Kbit, rung.Kbit/2)+encoder)
-		if carriesCaptions(codec) {
-			job.outputs[i] += " -a53cc 0"
+		options := fmt.Sprintf("-map [out%d] -fps_mode passthrough -enc_time_base 1/90000 %s"+
+			" -g 9999 -force_key_frames expr:isnan(prev_forced_t)+gte(t,prev_forced_t+1.995)", i, rung.encoder(interval))
+		if rung.Codec == feed.H264 && carriesCaptions(codec) {
+			options += " -a53cc 0"
 		}
+		job.outputs = append(job.outputs, output{options, rung.Codec})
 	}
 	job.filters = fmt.Sprintf("-filter_complex_threads 2 -filter_complex %ssplit=%d%s%s", firstFilter, len(l), split, scales)
 	return job
-}
-
-// newIVFWriter returns a function that writes pictures in IVF. That gives each its length, so ffmpeg need not wait for the next.
-func newIVFWriter(w io.Writer, fourCC string) func(feed.Packet) error {
-	const clockRate = 90_000
-	order := binary.LittleEndian
-	buffer := []byte("DKIF\x00\x00\x20\x00" + fourCC)
-	for _, field := range []uint32{0 /* width and height */, clockRate, 1, 0 /* frames */, 0} {
-		buffer = order.AppendUint32(buffer, field)
-	}
-	return func(p feed.Packet) error {
-		buffer = append(order.AppendUint64(order.AppendUint32(buffer, uint32(len(p.Data))), uint64(feed.Ticks(p.PTS))), p.Data...)
-		_, err := w.Write(buffer)
-		buffer = buffer[:0]
-		return err
-	}
 }

@@ -87,7 +87,7 @@ func (c *call) read() (message.Message, error) {
 			if header, _ := c.guard.latest.splitAudio(); len(header) == multitrackAudioBytes && header[1]>>4 == 0 {
 				return &unreadableAudio{fourCC: message.FourCC(binary.BigEndian.Uint32(header[2:])), number: header[6]}, nil
 			}
-			return nil, malformed("an RTMP message cannot be read (%v): send H.264 or AV1 with AAC or Opus", err)
+			return nil, malformed("an RTMP message cannot be read (%v): send H.264, HEVC or AV1 with AAC or Opus", err)
 		}
 	}
 }

@@ -8,9 +8,9 @@ import (
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 
 	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/media/codec/h265"
 )
 
 // maxSetID is the highest id of any kind of parameter set.
@@ -72,10 +72,6 @@ func (s *parameterSets) annexB() (stream []byte) {
 
 // parseSet reads the kind and the id of an H.264 or HEVC parameter set.
 func parseSet(codec feed.Codec, unit []byte) (set parameterSet, ok bool) {
-	idAfter := func(bytes int) (parameterSet, bool) {
-		id, err := bits.ReadGolombUnsigned(unit, new(8*bytes))
-		return parameterSet{kind: set.kind, id: min(id, maxSetID)}, err == nil && id <= maxSetID
-	}
 	if codec == feed.H264 {
 		switch set.kind = unit[0] & 0x1f; set.kind {
 		case byte(h264.NALUTypeSPS):
@@ -83,21 +79,12 @@ func parseSet(codec feed.Codec, unit []byte) (set parameterSet, ok bool) {
 			ok = sps.Unmarshal(unit) == nil && sps.ID <= maxSetID
 			set.id = min(sps.ID, maxSetID)
 		case byte(h264.NALUTypePPS):
-			return idAfter(1)
+			id, err := bits.ReadGolombUnsigned(unit, new(8))
+			set.id, ok = min(id, maxSetID), err == nil && id <= maxSetID
 		}
 		return set, ok
 	}
-	switch set.kind = unit[0] >> 1; set.kind {
-	case byte(h265.NALUType_VPS_NUT):
-		if ok = len(unit) > 2; ok {
-			set.id = uint32(unit[2] >> 4)
-		}
-	case byte(h265.NALUType_SPS_NUT):
-		var sps h265.SPS
-		ok = sps.Unmarshal(unit) == nil
-		set.id = uint32(sps.ID)
-	case byte(h265.NALUType_PPS_NUT):
-		return idAfter(2)
-	}
+	set.kind = unit[0] >> 1
+	set.id, ok = h265.SetID(unit)
 	return set, ok
 }

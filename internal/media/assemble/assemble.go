@@ -50,6 +50,8 @@ type Config struct {
 	Primed bool
 	// Foreign says that any encoder may be sending, so its markers, repairs and jumps in numbering are checked before they are believed.
 	Foreign bool
+	// ExactMarkers says that a foreign sender has vouched for its markers, which are then believed until one proves early.
+	ExactMarkers bool
 	// Repairs is how a foreign sender answers requests.
 	Repairs Repairs
 	// Examine, unless nil, decides whether a marker ends a foreign sender's frame. It gets the payloads so far of a frame that can be
@@ -86,9 +88,10 @@ type Stats struct {
 
 // Assembler reassembles one track. It belongs to one goroutine.
 type Assembler struct {
-	config Config
-	format codec.Format
-	stats  Stats
+	config  Config
+	format  codec.Format
+	framing codec.Framing
+	stats   Stats
 
 	window *repair.Window[*packet] // nil until the first packet
 	first  repair.Seq              // the lowest number received
@@ -131,9 +134,10 @@ func New(config Config) *Assembler {
 		config:   config,
 		budget:   budget{left: leastBudget},
 		format:   codec.FormatOf(config.Codec),
+		framing:  codec.FramingOf(config.Codec),
 		requests: requests{roundTrip: firstRoundTrip},
 	}
-	if config.Foreign && config.Codec == media.H264 {
+	if config.Foreign && a.framing == codec.BySlices && !config.ExactMarkers {
 		a.frames.markers = untested
 	}
 	if config.Repairs == Plain {

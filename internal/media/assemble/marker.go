@@ -5,13 +5,14 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec"
 )
 
 const (
 	// stillAfter is the silence after which an untested marker is believed, so that a lone picture is shown.
 	// It is longer than an encoder leaves between the slices of a picture, and keyframes are paced out more slowly.
 	stillAfter, keyStillAfter = 60 * time.Millisecond, 250 * time.Millisecond
-	// unmarkedInARow frames show that an H.264 sender has stopped setting markers, and has not cut them all short.
+	// unmarkedInARow frames show that a sender of slices has stopped setting markers, and has not cut them all short.
 	unmarkedInARow = 3
 )
 
@@ -56,9 +57,9 @@ func (a *Assembler) endsBefore(p *packet) bool {
 	f := &a.frames
 	restamped := len(f.frame.Payloads) > 0 && p.timestamp != f.frame.Timestamp
 	switch {
-	case !a.config.Foreign || !f.pictured || a.config.Codec == media.AV1: // whose payloads do not show where a frame begins
+	case !a.config.Foreign || !f.pictured || a.framing == codec.ByTimestamp:
 		return restamped
-	case a.config.Codec != media.H264:
+	case a.framing != codec.BySlices:
 		// A frame is cut short only to make way for a keyframe.
 		f.markerless = f.markerless || !f.marks && a.format.Begins(p.payload) && !p.beginsKey
 		return restamped || a.format.Begins(p.payload)
@@ -76,7 +77,7 @@ func (a *Assembler) endsWith(p *packet) bool {
 	if a.format.HasPicture(p.payload) {
 		opens := len(f.frame.Payloads) == 0 && !f.afterGap
 		switch {
-		case a.config.Codec != media.H264:
+		case a.framing != codec.BySlices:
 		case f.markedAt != 0 && a.format.Plausible(p.payload):
 			f.markers, f.markedTwice = early, true
 		case f.markers == sound && opens && f.chained && !a.format.Begins(p.payload):
@@ -124,14 +125,14 @@ func (a *Assembler) end() End {
 // the sender has cut it short. A browser does that to make way for a keyframe, and leaves no gap in its numbers.
 func (a *Assembler) lacksMarker() bool {
 	f := &a.frames
-	return a.config.Foreign && f.pictured && f.markedAt == 0 && (f.marks || a.config.Codec != media.H264 && !f.markerless)
+	return a.config.Foreign && f.pictured && f.markedAt == 0 && (f.marks || a.framing != codec.BySlices && !f.markerless)
 }
 
 // endedUnmarked notes that a frame has ended without a marker.
 func (a *Assembler) endedUnmarked() {
 	f := &a.frames
 	f.unmarked++
-	f.marks = f.marks && (f.unmarked < unmarkedInARow || a.config.Codec != media.H264)
+	f.marks = f.marks && (f.unmarked < unmarkedInARow || a.framing != codec.BySlices)
 }
 
 // mayLackTail reports whether a newest packet without a marker is a sign that another has been sent after it.
@@ -140,7 +141,7 @@ func (a *Assembler) mayLackTail() bool {
 	if !a.config.Foreign || a.lacksMarker() {
 		return true
 	}
-	markerless := f.markerless || a.config.Codec == media.H264 && !f.marks && f.unmarked > 0
+	markerless := f.markerless || a.framing == codec.BySlices && !f.marks && f.unmarked > 0
 	return !markerless && (a.window.Next() < a.window.End() || f.markedAt == 0 && (f.pictured || f.startable))
 }
 

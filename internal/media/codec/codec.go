@@ -1,13 +1,16 @@
 // Package codec is all that Spillway knows about the inside of an RTP payload.
 //
 // Nothing here decodes a picture or changes a coded byte. To add a codec, write
-// a package with a Format and a Recutter, and name it in the two functions below.
+// a package with a Format and a Recutter, and name it in the table below.
 package codec
 
 import (
+	"iter"
+
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec/av1"
 	"spillway.example/spillway/internal/media/codec/h264"
+	"spillway.example/spillway/internal/media/codec/h265"
 	"spillway.example/spillway/internal/media/codec/opus"
 	"spillway.example/spillway/internal/media/codec/vp8"
 )
@@ -27,7 +30,7 @@ type Format interface {
 	Plausible(payload []byte) bool
 	// IsKey reports whether a whole frame's payloads need no earlier picture.
 	IsKey(payloads [][]byte) bool
-	// Unpack appends a whole frame to dst as a decoder takes it: Annex B for H.264.
+	// Unpack appends a whole frame to dst as a decoder takes it: Annex B for H.264 and H.265.
 	Unpack(dst []byte, payloads [][]byte) ([]byte, error)
 	// Pack is the inverse of Unpack. It cuts evenly, into new payloads of at most limit bytes.
 	Pack(frame []byte, limit int) [][]byte
@@ -47,33 +50,53 @@ type Recutter interface {
 	Salvage(payloads [][]byte)
 }
 
-// FormatOf returns the format of c, or nil if c is not a known codec.
-func FormatOf(c media.Codec) Format {
-	switch c {
-	case media.H264:
-		return h264.Format{}
-	case media.VP8:
-		return vp8.Format{}
-	case media.AV1:
-		return av1.Format{}
-	case media.Opus:
-		return opus.Format{}
-	}
-	return nil
+// Carrier is a Format whose frames can hold user data, such as timed messages and captions.
+type Carrier interface {
+	// AddUserData puts pieces of unregistered user data into a Recutter's frame that nobody else has yet.
+	AddUserData(frame *media.Frame, data [][]byte)
+	// Coded returns what the sender has made of such a frame, without the timed messages that an origin has added.
+	Coded(payloads [][]byte) [][]byte
+	// SEI yields the messages of an unpacked frame, with the types that H.264 has for them.
+	SEI(frame []byte) iter.Seq2[int, []byte]
 }
 
-// NewRecutter returns a recutter for c, or nil if c is not a known codec.
-// Signalled holds the parameter sets that came in the SDP, if any.
-func NewRecutter(c media.Codec, signalled [][]byte) Recutter {
-	switch c {
-	case media.H264:
-		return h264.NewRecutter(signalled)
-	case media.VP8:
-		return new(vp8.Recutter)
-	case media.AV1:
-		return new(av1.Recutter)
-	case media.Opus:
-		return opus.Format{}
-	}
-	return nil
+// Framing is how a codec's payloads show where its frames begin and end.
+type Framing uint8
+
+const (
+	// ByFirstPayload means that Format.Begins is true only of a frame's first payload, and that the marker is on its last.
+	ByFirstPayload Framing = iota
+	// ByTimestamp means that payloads do not show where a frame begins. The marker is on its last.
+	ByTimestamp
+	// BySlices means that a picture has several units, and that some senders set the marker on each.
+	BySlices
+)
+
+type entry struct {
+	format      Format
+	framing     Framing
+	newRecutter func(signalled [][]byte) Recutter
 }
+
+var codecs = map[media.Codec]entry{
+	media.H264: {h264.Format{}, BySlices, func(sets [][]byte) Recutter { return h264.NewRecutter(sets) }},
+	media.H265: {h265.Format{}, BySlices, func(sets [][]byte) Recutter { return h265.NewRecutter(sets) }},
+	media.AV1:  {av1.Format{}, ByTimestamp, func([][]byte) Recutter { return new(av1.Recutter) }},
+	media.VP8:  {vp8.Format{}, ByFirstPayload, func([][]byte) Recutter { return new(vp8.Recutter) }},
+	media.Opus: {opus.Format{}, ByFirstPayload, func([][]byte) Recutter { return opus.Format{} }},
+}
+
+// FormatOf returns the format of c, or nil if c is not a known codec.
+func FormatOf(c media.Codec) Format { return codecs[c].format }
+
+// FramingOf returns that of a known codec.
+func FramingOf(c media.Codec) Framing { return codecs[c].framing }
+
+// CarrierOf returns nil for a codec that has no room for user data.
+func CarrierOf(c media.Codec) Carrier {
+	carrier, _ := FormatOf(c).(Carrier)
+	return carrier
+}
+
+// NewRecutter returns one for a known codec. Signalled holds the parameter sets that came in the SDP, if any.
+func NewRecutter(c media.Codec, signalled [][]byte) Recutter { return codecs[c].newRecutter(signalled) }

@@ -66,7 +66,7 @@ func FuzzFormats(f *testing.F) {
 	f.Add([]byte{0x78, 0, 2, 0x41, 0x9a}, []byte{0x7c, 0x81})
 	f.Add(bytes.Repeat([]byte{0xfc}, media.MaxPayload+1), []byte{})
 	f.Fuzz(func(t *testing.T, a, b []byte) {
-		for _, c := range []media.Codec{media.H264, media.VP8, media.Opus} {
+		for _, c := range []media.Codec{media.H264, media.VP8, media.Opus, media.AV1, media.H265} {
 			format := FormatOf(c)
 			format.Begins(a)
 			format.BeginsKey(a)

@@ -30,7 +30,7 @@ func (a *airing) group(seconds int, onAir, mayBegin bool) (messages int) {
 	for i := range seconds {
 		a.now, a.position = a.now.Add(time.Second), a.position+media.Second
 		frame := &media.Frame{Codec: media.H264, Key: i == 0, Deaf: true, Position: a.position}
-		if a.Write(a.now, frame, a.stream.Log(), mayBegin); frame.Key {
+		if a.Write(a.now, frame, asSEI{}, a.stream.Log(), mayBegin); frame.Key {
 			messages = len(frame.Payloads)
 		}
 		for range 3 {
@@ -79,7 +79,7 @@ func TestMessagesStayOwedWhileTheirFramesAreHeldBack(t *testing.T) {
 	a := newAiring(MaxUnsent)
 	for range 100 {
 		a.now, a.position = a.now.Add(time.Second), a.position+media.Second
-		a.Write(a.now, &media.Frame{Codec: media.H264, Key: true, Position: a.position}, a.stream.Log(), false)
+		a.Write(a.now, &media.Frame{Codec: media.H264, Key: true, Position: a.position}, asSEI{}, a.stream.Log(), false)
 		a.stream.NoteDelivered(a.Delivered(a.now, true, 0))
 	}
 	if owed := len(a.stream.Log().Owed()); owed != MaxUnsent {
@@ -115,3 +115,7 @@ func TestAReaderShowsARepeatOnceAndAnotherPostAgain(t *testing.T) {
 		}
 	}
 }
+
+type asSEI struct{}
+
+func (asSEI) AddUserData(frame *media.Frame, data [][]byte) { InsertSEI(frame, []byte{seiUnit}, data) }

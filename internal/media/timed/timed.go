@@ -1,6 +1,6 @@
-// Package timed carries a back end's messages, such as a score, inside H.264 frames, so that viewers get each with a picture.
+// Package timed carries a back end's messages, such as a score, inside video frames, so that viewers get each with a picture.
 //
-// A message is an SEI unit of unregistered user data: our UUID, a serial number in 16 hex digits, and the text.
+// A message is unregistered user data, in SEI or in AV1's metadata: our UUID, a serial number in 16 hex digits, and the text.
 // Origins put it in the next frame of each layer, and the latest in every keyframe. A client shows a message only if its
 // serial number is above all that it has shown of the stream. So whoever joins, skips or moves has the latest, and has it once.
 // A second unit has the key of a message that was posted with one, so that a client also knows a repeat that got a new number.
@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+
+	"spillway.example/spillway/internal/media"
 )
 
 const (
@@ -46,16 +48,33 @@ func (m Message) userData() [][]byte {
 	return data
 }
 
-func unit(payload []byte) []byte {
+// seiUnitOf returns a NAL unit with a header and one piece of user data.
+func seiUnitOf(header, payload []byte) []byte {
 	size := append(bytes.Repeat([]byte{0xff}, len(payload)/0xff), byte(len(payload)%0xff))
-	return slices.Concat([]byte{seiUnit, SEIType}, size, payload, []byte{stopBit})
+	return slices.Concat(header, []byte{SEIType}, size, payload, []byte{stopBit})
 }
 
-// IsUnit reports whether an RTP payload is a message or a key that an origin has added.
+// InsertSEI gives a frame one more payload for each piece of user data, behind its parameter sets. They are NAL units with the given header.
+func InsertSEI(frame *media.Frame, header []byte, data [][]byte) {
+	at := 0
+	if frame.Preamble {
+		at = 1
+	}
+	for i, one := range data {
+		frame.Payloads = slices.Insert(frame.Payloads, at+i, seiUnitOf(header, one))
+	}
+}
+
+// IsUnit reports whether an RTP payload of H.264 is a message or a key that an origin has added.
 func IsUnit(payload []byte) bool {
-	const maxHeaderBytes = 8
-	head := payload[:min(len(payload), maxHeaderBytes+len(uuid))]
-	return bytes.HasPrefix(head, []byte{seiUnit, SEIType}) && (bytes.Contains(head, []byte(uuid)) || bytes.Contains(head, []byte(keyUUID)))
+	return len(payload) > 0 && payload[0] == seiUnit && IsSEIBody(payload[1:])
+}
+
+// IsSEIBody reports the same of what follows the header of an SEI unit.
+func IsSEIBody(body []byte) bool {
+	const maxHeaderBytes = 7
+	head := body[:min(len(body), maxHeaderBytes+len(uuid))]
+	return bytes.HasPrefix(head, []byte{SEIType}) && (bytes.Contains(head, []byte(uuid)) || bytes.Contains(head, []byte(keyUUID)))
 }
 
 // IsSEI reports whether an SEI message is a message or a key that an origin has added.

@@ -25,7 +25,7 @@ func writeAt(w *timed.Writer, layer media.TrackID, at media.Position, key bool, 
 		log = log.With(timed.Entry{Message: message})
 	}
 	frame := &media.Frame{Codec: media.H264, Track: layer, Position: at, Key: key, Payloads: [][]byte{slice}}
-	w.Write(0, frame, log, false)
+	w.Write(0, frame, h264.Format{}, log, false)
 	for kind, payload := range h264.SEI(testkit.Must(h264.Format{}.Unpack(nil, frame.Payloads))) {
 		if message, ok := timed.Parse(kind, payload); ok {
 			found = append(found, message)
@@ -55,7 +55,7 @@ func TestAFrameWithAMessageIsNotDisposable(t *testing.T) {
 	log := timed.Log{}.With(timed.Entry{Message: timed.Message{Serial: 1, Text: "goal"}})
 	for i, want := range []bool{false, true} {
 		frame := &media.Frame{Codec: media.H264, Position: media.Position(i + 1), Disposable: true, Payloads: [][]byte{slice}}
-		if w.Write(0, frame, log, false); frame.Disposable != want {
+		if w.Write(0, frame, h264.Format{}, log, false); frame.Disposable != want {
 			t.Errorf("a frame with %d messages has the mark %v", len(frame.Payloads)-1, frame.Disposable)
 		}
 	}

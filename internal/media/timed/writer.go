@@ -2,19 +2,21 @@ package timed
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
 )
 
+// Carrier puts user data into the frames of one codec.
+type Carrier interface {
+	AddUserData(frame *media.Frame, data [][]byte)
+}
+
 // Writer puts messages into one sender's frames. It does no I/O.
 type Writer struct {
 	// Trail is how much of the video a takeover by the sender may skip.
 	Trail time.Duration
-	// AddToAV1 returns the payloads of an AV1 frame with some unregistered user data. While it is nil, only H.264 gets messages.
-	AddToAV1 func(payloads, data [][]byte) [][]byte
 
 	layers    [media.VideoTracks]layer
 	newest    media.Position            // of any layer
@@ -69,10 +71,7 @@ func (w *Writer) Sent(taken media.Position) uint64 {
 // Write adds to a frame that nobody else has yet the messages that its layer has not had. Those that do not fit wait for the next.
 // A keyframe also repeats the latest, all that a viewer who changes layers there may lack, and after a break all that are owed.
 // MayBegin says that a keyframe may be the first of a publication.
-func (w *Writer) Write(now mono.Time, frame *media.Frame, log Log, mayBegin bool) {
-	if frame.Codec != media.H264 && (frame.Codec != media.AV1 || w.AddToAV1 == nil) {
-		return
-	}
+func (w *Writer) Write(now mono.Time, frame *media.Frame, carrier Carrier, log Log, mayBegin bool) {
 	l := &w.layers[frame.Track]
 	repeats := l.note(now, frame, (frame.Position - l.position).Duration(), w.span(), mayBegin)
 	l.position, l.begun, w.newest = frame.Position, true, max(w.newest, frame.Position)
@@ -96,23 +95,9 @@ func (w *Writer) Write(now mono.Time, frame *media.Frame, log Log, mayBegin bool
 		}
 	}
 	if len(units) > 0 {
-		w.add(frame, units)
+		frame.Keep()
+		carrier.AddUserData(frame, units)
 	}
-}
-
-func (w *Writer) add(frame *media.Frame, data [][]byte) {
-	if frame.Keep(); frame.Codec == media.AV1 {
-		frame.Payloads = w.AddToAV1(frame.Payloads, data)
-		return
-	}
-	at := 0
-	if frame.Preamble {
-		at = 1
-	}
-	for i, one := range data {
-		data[i] = unit(one)
-	}
-	frame.Payloads = slices.Insert(frame.Payloads, at, data...)
 }
 
 // lacking returns how many of the last messages some layer has not had in a picture before this one.

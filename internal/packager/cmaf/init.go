@@ -60,6 +60,8 @@ func newInit(codec codecs.Codec) (init *Init, err error) {
 	switch codec := codec.(type) {
 	case *codecs.H264:
 		err = init.describeH264(codec)
+	case *codecs.H265:
+		err = init.describeH265(codec)
 	case *codecs.AV1:
 		err = init.describeAV1(codec)
 	case *codecs.Opus:

@@ -18,10 +18,14 @@ var (
 	//
 	//go:embed blank.obu
 	blankAV1 []byte
+	// -c:v libx265 -tune zerolatency -x265-params info=0:keyint=2 blank.h265
+	//
+	//go:embed blank.h265
+	blankH265 []byte
 )
 
 // Blanks has a black keyframe in each codec.
-var Blanks = map[media.Codec]Sample{media.H264: blank(media.H264, blankH264), media.AV1: blank(media.AV1, blankAV1)}
+var Blanks = map[media.Codec]Sample{media.H264: blank(media.H264, blankH264), media.AV1: blank(media.AV1, blankAV1), media.H265: blank(media.H265, blankH265)}
 
 func blank(c media.Codec, picture []byte) Sample {
 	sample, _ := Picture(&media.Frame{Codec: c, Key: true, Payloads: codec.FormatOf(c).Pack(picture, media.MaxPayload)}) // the picture is a constant

@@ -4,10 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	av1parser "github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"spillway.example/spillway/internal/ingest/feed"
@@ -31,6 +33,7 @@ type videoFormat struct {
 var videoFormats = map[media.Codec]videoFormat{
 	media.H264: {"", storeUnits(media.H264), configureH264},
 	media.AV1:  {"av1-", av1.Sample, configureAV1},
+	media.H265: {"h265-", storeUnits(media.H265), configureH265},
 }
 
 // Carries reports whether Picture takes frames of a codec.
@@ -99,6 +102,16 @@ func configureH264(data []byte) codecs.Codec {
 	return config
 }
 
+func configureH265(data []byte) codecs.Codec {
+	const mask = 0xff // only the base layer is carried
+	set := func(kind h265.NALUType) []byte { return lastUnit(data, mask, byte(kind)<<1) }
+	config := &codecs.H265{VPS: set(h265.NALUType_VPS_NUT), SPS: set(h265.NALUType_SPS_NUT), PPS: set(h265.NALUType_PPS_NUT)}
+	if len(config.VPS) == 0 || len(config.SPS) == 0 || len(config.PPS) == 0 {
+		return nil
+	}
+	return config
+}
+
 func configureAV1(data []byte) codecs.Codec {
 	if header := av1.SequenceHeader(data); header != nil {
 		return &codecs.AV1{SequenceHeader: header}
@@ -112,6 +125,20 @@ func (i *Init) describeH264(config *codecs.H264) error {
 		return fmt.Errorf("reading the SPS: %w", err)
 	}
 	i.Video, i.Codec, i.Width, i.Height = media.H264, fmt.Sprintf("avc1.%x", config.SPS[1:4]), sps.Width(), sps.Height()
+	return nil
+}
+
+// describeH265 follows annex E of ISO/IEC 14496-15.
+func (i *Init) describeH265(config *codecs.H265) error {
+	var sps h265.SPS
+	if err := sps.Unmarshal(config.SPS); err != nil {
+		return fmt.Errorf("reading the SPS: %w", err)
+	}
+	const compatibleAt, constraintsAt = 4, 8 // in an SPS that has been read
+	general, plain := sps.ProfileTierLevel, h264.EmulationPreventionRemove(config.SPS)
+	i.Video, i.Width, i.Height = media.H265, sps.Width(), sps.Height()
+	i.Codec = fmt.Sprintf("hvc1.%d.%X.%s%d.%X", general.GeneralProfileIdc, bits.Reverse32(binary.BigEndian.Uint32(plain[compatibleAt:])),
+		tier(general.GeneralTierFlag != 0, "L"), general.GeneralLevelIdc, plain[constraintsAt])
 	return nil
 }
 

@@ -88,7 +88,7 @@ func (s *Stream) Add(frame *media.Frame) {
 	case frame.Codec == media.Opus:
 		s.addOpus(frame)
 	case !cmaf.Carries(frame.Codec):
-		s.unsupported = fmt.Errorf("HLS carries only H.264 and AV1 video, and the sender's is %v", frame.Codec)
+		s.unsupported = fmt.Errorf("HLS carries only H.264, H.265 and AV1 video, and the sender's is %v", frame.Codec)
 	default:
 		s.addPicture(frame)
 	}

@@ -94,6 +94,8 @@ func carried(s sdp.Section) []offered {
 			format.h264, ok = parseH264(entry.parameters)
 		case media.AV1:
 			ok = cmp.Or(parameter(entry.parameters, "profile"), "0") == "0" // Main, which has 4:2:0
+		case media.H265:
+			ok = isPlainH265(entry.parameters)
 		case media.Opus:
 			format.RTXPayloadType = 0
 		}
@@ -102,6 +104,17 @@ func carried(s sdp.Section) []offered {
 		}
 	}
 	return formats
+}
+
+// isPlainH265 reports whether a format has RFC 7798's defaults, so that an answer need state nothing: Main, in one stream and in order.
+// Like the level, its profile is no limit on what is sent.
+func isPlainH265(list string) bool {
+	for name, usual := range map[string]string{"profile-id": "1", "tier-flag": "0", "tx-mode": "SRST", "sprop-max-don-diff": "0"} {
+		if cmp.Or(parameter(list, name), usual) != usual {
+			return false
+		}
+	}
+	return true
 }
 
 // payloadTypes appends the usable numbers of the m= line in order, each once.
@@ -144,13 +157,9 @@ func payloadType(number string) (uint8, bool) {
 
 // codecOf returns the codec that an rtpmap names, or zero.
 func codecOf(kind, encoding string) media.Codec {
-	switch {
-	case kind == video && strings.EqualFold(encoding, "H264/90000"):
-		return media.H264
-	case kind == video && strings.EqualFold(encoding, "VP8/90000"):
-		return media.VP8
-	case kind == video && strings.EqualFold(encoding, "AV1/90000"):
-		return media.AV1
+	switch name, rate, _ := strings.Cut(encoding, "/"); {
+	case kind == video && rate == "90000" && media.CodecNamed(name).IsVideo():
+		return media.CodecNamed(name)
 	case kind == audio && (strings.EqualFold(encoding, "opus/48000/2") || strings.EqualFold(encoding, "opus/48000")):
 		return media.Opus
 	}

@@ -101,13 +101,14 @@ func (p h264Parameters) String() string {
 	return strings.Join(list, ";")
 }
 
-// parameterSets decodes sprop-parameter-sets into NAL units.
+// parameterSets decodes those of H.264 or H.265 into NAL units.
 func parameterSets(list string) ([][]byte, error) {
 	var units [][]byte
-	for encoded := range strings.SplitSeq(parameter(list, "sprop-parameter-sets"), ",") {
+	all := []string{parameter(list, "sprop-parameter-sets"), parameter(list, "sprop-vps"), parameter(list, "sprop-sps"), parameter(list, "sprop-pps")}
+	for encoded := range strings.SplitSeq(strings.Join(all, ","), ",") {
 		unit, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(encoded, "="))
 		if err != nil {
-			return nil, badOffer("sprop-parameter-sets is not base64: %v", err)
+			return nil, badOffer("sprop-parameter-sets or its like is not base64: %v", err)
 		}
 		if len(unit) > 0 {
 			units = append(units, unit)

@@ -164,7 +164,7 @@ func TestRefusalsNameTheCause(t *testing.T) {
 		{viewer, `mid:1`, "mid:0", signal.BadOffer, "twice"},
 		{viewer, `mid:1`, "mid:1\ra=ice-pwd:theirs", signal.BadOffer, "a=mid"},
 		{"gstreamer-webrtcbin-viewer", `mode=1`, "mode=0", signal.UnsupportedCodec, "packetization-mode=1"},
-		{sender, `H264`, "H265", signal.UnsupportedCodec, "H264, VP8 or AV1"},
+		{sender, `H264`, "H266", signal.UnsupportedCodec, "H264, VP8, AV1 or H265"},
 		{sender, `opus/48000/2`, "PCMA/8000", signal.UnsupportedCodec, "Opus"},
 		{sender, `sendonly`, "recvonly", signal.BadOffer, "sends no video"},
 		{sender, `(?s)(m=video.*)mid:1(.*)`, "${0}${1}mid:2${2}", signal.BadOffer, "two video"},

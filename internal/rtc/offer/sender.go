@@ -31,7 +31,7 @@ type Input struct {
 	RIDs []string
 	// SSRCs holds the sources that the offer announces. With RIDs there may be none.
 	SSRCs []SSRCPair
-	// ParameterSets holds the H.264 NAL units of sprop-parameter-sets.
+	// ParameterSets holds the NAL units of sprop-parameter-sets and its like.
 	ParameterSets [][]byte
 	// ReducedSize says that the sender takes feedback without a report before it (RFC 5506).
 	ReducedSize bool
@@ -83,7 +83,7 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 	result := slot{heading: s.heading, line: unused}
 	formats := slices.Clone(s.formats)
 	chosen, carried := preferred(formats)
-	other, hasOther := preferred(slices.DeleteFunc(formats, func(f offered) bool { return f.Codec == chosen.Codec || f.Codec == media.AV1 }))
+	other, hasOther := preferred(slices.DeleteFunc(formats, func(f offered) bool { return f.Codec == chosen.Codec || f.Codec.Newer() }))
 	var transportCC uint8
 	if carried {
 		result.formats = []Format{chosen.Format}
@@ -95,7 +95,7 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 	if !s.open || !s.sends {
 		return result, nil
 	}
-	place, codecs := &sender.Video, "H264, VP8 or AV1"
+	place, codecs := &sender.Video, "H264, VP8, AV1 or H265"
 	if s.kind == audio {
 		place, codecs = &sender.Audio, "Opus"
 	}
@@ -134,16 +134,16 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 }
 
 // preferred returns the sender's first format. H.264 that cannot be fragmented, or that few
-// viewers decode, is taken only for want of anything else. So is AV1, which many viewers lack.
+// viewers decode, is taken only for want of anything else. So are the newer codecs, which many viewers lack.
 func preferred(carried []offered) (offered, bool) {
 	if len(carried) == 0 {
 		return offered{}, false
 	}
 	usual := slices.IndexFunc(carried, func(c offered) bool {
-		return c.Codec != media.AV1 && (c.Codec != media.H264 || c.h264.mode != singleUnits && c.h264.reach() > 0)
+		return !c.Codec.Newer() && (c.Codec != media.H264 || c.h264.mode != singleUnits && c.h264.reach() > 0)
 	})
 	if usual < 0 {
-		usual = slices.IndexFunc(carried, func(c offered) bool { return c.Codec != media.AV1 })
+		usual = slices.IndexFunc(carried, func(c offered) bool { return !c.Codec.Newer() })
 	}
 	return carried[max(usual, 0)], true
 }

@@ -119,7 +119,7 @@ func (v *Viewer) check(d *description) error {
 	}
 	switch {
 	case len(v.Video) == 0 && wants(video):
-		return signal.Refuse(signal.UnsupportedCodec, "the offer has neither VP8 nor H264 with packetization-mode=1, nor AV1")
+		return signal.Refuse(signal.UnsupportedCodec, "the offer has neither VP8 nor H264 with packetization-mode=1, nor AV1 or H265")
 	case len(v.Video)+len(v.Audio) > 0:
 		return nil
 	case wants(audio):

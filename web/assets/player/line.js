@@ -52,7 +52,7 @@ export class Line {
     this.askedAt = askedAt;
     this.name = name;
     this.after = after;
-    this.video = addReceiver(peer, 'video', ['H264', 'VP8', 'AV1', 'rtx']);
+    this.video = addReceiver(peer, 'video', ['H264', 'VP8', 'AV1', 'H265', 'rtx']);
     this.audio = addReceiver(peer, 'audio', ['opus', 'red']);
     this.audio.track.enabled = false; // until it is known to follow what has been heard
   }

@@ -4,22 +4,23 @@
 /** One frame's messages, with its RTP timestamp, and whether it was its receiver's first. @typedef {{timestamp: number, messages: SEI[], first: boolean}} FrameSEI */
 
 /**
- * Returns the SEI messages of an H.264 access unit, and none of any other frame.
+ * Returns the SEI messages of an H.264 or H.265 access unit, and none of any other frame.
  * @param {Uint8Array} frame
+ * @param {boolean} [isH265]
  * @returns {SEI[]}
  */
-export function readSEI(frame) {
-  const SEI_TYPE = 6;
+export function readSEI(frame, isH265 = false) {
+  const isSEI = (/** @type {number} */ header) => (isH265 ? [39, 40].includes(header >> 1) : header % 32 === 6);
   const messages = [];
   const follows = (/** @type {number} */ at, /** @type {number} */ byte) => frame[at] === byte && frame[at - 1] === 0 && frame[at - 2] === 0;
-  const isH264 = follows(frame.findIndex((byte) => byte !== 0), 1);
+  const isAnnexB = follows(frame.findIndex((byte) => byte !== 0), 1);
   // SEI belongs before the first slice, but ffmpeg's h264_metadata filter puts it after the last.
-  for (let start = frame.indexOf(1); isH264 && start >= 0; start = frame.indexOf(1, start + 1)) {
-    if (!follows(start, 1) || frame[start + 1] % 32 !== SEI_TYPE) continue;
+  for (let start = frame.indexOf(1); isAnnexB && start >= 0; start = frame.indexOf(1, start + 1)) {
+    if (!follows(start, 1) || !isSEI(frame[start + 1])) continue;
     const unit = [];
     for (let at = start + 1; at < frame.length && !follows(at, 1); at++) if (!follows(at, 3)) unit.push(frame[at]);
     while (unit.at(-1) === 0) unit.pop();
-    for (let next = 1; next < unit.length - 1;) {
+    for (let next = isH265 ? 2 : 1; next < unit.length - 1;) {
       let [type, size] = [0, 0];
       do type += unit[next]; while (unit[next++] === 255);
       do size += unit[next]; while (unit[next++] === 255);
@@ -53,16 +54,16 @@ export function readMetadata(frame) {
 
 /**
  * Runs in the worker: passes each receiver's frames on unchanged, and reports their SEI.
- * @param {typeof readSEI} readH264
+ * @param {typeof readSEI} readAnnexB
  * @param {typeof readMetadata} readAV1
  */
-function work(readH264, readAV1) {
+function work(readAnnexB, readAV1) {
   addEventListener('rtctransform', (/** @type {any} */ { transformer: { readable, writable, options } }) => {
     let first = true;
     readable.pipeThrough(new TransformStream({
       transform(frame, output) {
-        const read = frame.getMetadata().mimeType === 'video/AV1' ? readAV1 : readH264;
-        const messages = read(new Uint8Array(frame.data));
+        const [{ mimeType }, data] = [frame.getMetadata(), new Uint8Array(frame.data)];
+        const messages = mimeType === 'video/AV1' ? readAV1(data) : readAnnexB(data, mimeType === 'video/H265');
         if (messages.length > 0) options.port.postMessage({ timestamp: frame.getMetadata().rtpTimestamp ?? frame.timestamp, messages, first });
         first = false;
         output.enqueue(frame);

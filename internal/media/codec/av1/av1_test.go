@@ -59,7 +59,7 @@ func TestADecoderShowsTheSamePicturesWithoutTheDisposableOnesAndWithUserData(t *
 		all := hashes(bytes.Join(codectest.Pictures(clip), nil))
 		for i, frame := range recut(t, clip, 1200) {
 			if !frame.Disposable {
-				thinned, want = testkit.Must(Format{}.Unpack(thinned, WithUserData(frame.Payloads, [][]byte{[]byte("goal")}))), append(want, all[i])
+				thinned, want = testkit.Must(Format{}.Unpack(thinned, withUserData(frame.Payloads, [][]byte{[]byte("goal")}))), append(want, all[i])
 			}
 		}
 		if !slices.Equal(hashes(thinned), want) {
@@ -120,7 +120,7 @@ func FuzzRecut(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
 		var r Recutter
-		for range SEI(first) {
+		for range (Format{}).SEI(first) {
 		}
 		for _, payloads := range [][][]byte{{first}, {second}, {first, second}} {
 			_, _ = Format{}.IsKey(payloads), Format{}.Plausible(payloads[0])
@@ -131,4 +131,24 @@ func FuzzRecut(f *testing.F) {
 			}
 		}
 	})
+}
+
+func withUserData(payloads, data [][]byte) [][]byte {
+	frame := &media.Frame{Payloads: payloads}
+	Format{}.AddUserData(frame, data)
+	return frame.Payloads
+}
+
+func TestAPictureThatLacksEitherGroupOfTilesIsRefused(t *testing.T) {
+	var r Recutter
+	for i, unit := range codectest.Pictures("aom-tiles") {
+		obus := testkit.Must(split(unit))
+		for at := len(obus) - 2; at < len(obus); at++ {
+			twin := r
+			if _, err := twin.Recut(pack(slices.Delete(slices.Clone(obus), at, at+1), media.MaxPayload)); obus[at].kind() != typeTileGroup || !errors.Is(err, errIncomplete) {
+				t.Fatalf("frame %d without its OBU %d gives %v", i, at, err)
+			}
+		}
+		testkit.Must(r.Recut(pack(obus, media.MaxPayload)))
+	}
 }

@@ -186,21 +186,14 @@ func take(flat [][]byte, room int) (pieces, rest [][]byte, unfinished bool) {
 	return flat, nil, false
 }
 
-// WithUserData returns a frame's payloads with some unregistered user data ahead of its pictures. They must be those of a Recutter.
-func WithUserData(payloads, data [][]byte) [][]byte {
-	obus, _ := gather(payloads)
-	at := slices.IndexFunc(obus, func(o obu) bool { return o.kind() != typeSequenceHeader })
-	if at < 0 {
-		return payloads
-	}
-	for i, one := range data {
-		obus = slices.Insert(obus, at+i, obu{[]byte{typeMetadata << 3}, slices.Concat([]byte{metadataUnregistered}, one, []byte{trailingBit})})
-	}
-	return pack(obus, media.MaxPayload)
+// AddUserData implements codec.Carrier. It cuts the frame again, since a payload of its own would end that for a browser.
+func (Format) AddUserData(frame *media.Frame, data [][]byte) {
+	obus, _ := gather(frame.Payloads)
+	frame.Payloads = pack(withMetadata(obus, metadataUnregistered, data), media.MaxPayload)
 }
 
-// Coded returns what the sender has made of a frame, without the timed messages that an origin has added, and however it is cut.
-func Coded(payloads [][]byte) []byte {
+// Coded implements codec.Carrier. The result does not depend on how the frame is cut.
+func (Format) Coded(payloads [][]byte) [][]byte {
 	obus, _ := gather(payloads)
-	return appendSized(nil, slices.DeleteFunc(obus, isTimedMessage)...)
+	return [][]byte{appendSized(nil, slices.DeleteFunc(obus, isTimedMessage)...)}
 }

@@ -49,18 +49,19 @@ func (r *reader) err() error {
 
 // sequence is a sequence header.
 type sequence struct {
-	profile                        int
-	still                          bool // reduced_still_picture_header
-	presentationBits               int  // of a shown frame's time; zero if it has none
-	decoderModel                   bool
-	removalBits                    int
-	modelledPoints                 []int // operating_point_idc of each that has a decoder model
-	levelAt, sizesAt               int   // the places of the first operating point's level, and of all that follows the points
-	widthBits, heightBits          int
-	width, height                  int // the largest
-	idBits                         int // zero if frames have no ids
-	deltaIDBits, orderHintBits     int
-	screenContentTools, integerMVs int
+	profile                             int
+	still                               bool // reduced_still_picture_header
+	presentationBits                    int  // of a shown frame's time; zero if it has none
+	decoderModel                        bool
+	removalBits                         int
+	modelledPoints                      []int // operating_point_idc of each that has a decoder model
+	levelAt, sizesAt                    int   // the places of the first operating point's level, and of all that follows the points
+	widthBits, heightBits               int
+	width, height                       int // the largest
+	idBits                              int // zero if frames have no ids
+	deltaIDBits, orderHintBits          int
+	screenContentTools, integerMVs      int
+	largeBlocks, referenceMVs, superres bool
 }
 
 func readSequence(body []byte) (s sequence, _ error) {
@@ -81,10 +82,11 @@ func readSequence(body []byte) (s sequence, _ error) {
 		s.deltaIDBits = r.bits(4) + 2
 		s.idBits = s.deltaIDBits + r.bits(3) + 1
 	}
-	r.bits(7) // coding tools
+	s.largeBlocks = r.flag()
+	r.bits(6) // other tools
 	orderHints := r.flag()
 	if orderHints {
-		r.bits(2)
+		s.referenceMVs = r.bits(2)&1 == 1
 	}
 	if !r.flag() {
 		s.screenContentTools = r.bits(1)
@@ -95,6 +97,7 @@ func readSequence(body []byte) (s sequence, _ error) {
 	if orderHints {
 		s.orderHintBits = r.bits(3) + 1
 	}
+	s.superres = r.flag()
 	return s, r.err()
 }
 
@@ -176,16 +179,18 @@ type picture struct {
 	shown, key    bool
 	existing      bool // it only shows an earlier one
 	reads, writes levels.Buffers
-	width, height int // of a keyframe
+	size          // zero if it is not known
+	tiles         tiling
 }
 
-func (s *sequence) readPicture(o obu) (p picture, _ error) {
+// readPicture is given the size that all earlier pictures of the group have, or zero.
+func (s *sequence) readPicture(o obu, referred size) (p picture, _ error) {
 	r := &reader{data: o.body}
 	if s.still {
-		return picture{shown: true, key: true, writes: allBuffers, width: s.width, height: s.height}, nil
+		return picture{shown: true, key: true, writes: allBuffers, size: size{s.width, s.height}}, nil
 	}
 	if p.existing = r.flag(); p.existing {
-		p.shown, p.reads = true, 1<<r.bits(3)
+		p.shown, p.reads, p.size = true, 1<<r.bits(3), referred
 		return p, r.err()
 	}
 	kind := r.bits(2)
@@ -195,32 +200,35 @@ func (s *sequence) readPicture(o obu) (p picture, _ error) {
 		r.bits(1)
 	}
 	p.key = kind == keyFrame && p.shown
-	afresh, intra := p.key || kind == switchFrame, kind == keyFrame || kind == intraOnlyFrame
-	resilient := afresh || r.flag()
-	r.bits(1) // disable_cdf_update
-	if (s.screenContentTools == 1 || s.screenContentTools == perFrame && r.flag()) && s.integerMVs == perFrame {
-		r.bits(1)
-	}
+	afresh := p.key || kind == switchFrame
+	c := choices{intra: kind == keyFrame || kind == intraOnlyFrame, resilient: afresh || r.flag(), fixedCDFs: r.flag()}
+	c.screenTools = r.chosen(s.screenContentTools)
+	c.integerMVs = c.screenTools && r.chosen(s.integerMVs)
 	r.bits(s.idBits)
-	ownSize := kind == switchFrame || r.flag()
-	if r.bits(s.orderHintBits); !intra && !resilient {
+	c.ownSize = kind == switchFrame || r.flag()
+	if r.bits(s.orderHintBits); !c.intra && !c.resilient {
 		r.bits(3) // primary_ref_frame, which is one of the references
 	}
 	s.skipRemovalTimes(r, o)
 	if p.writes = allBuffers; !afresh {
 		p.writes = levels.Buffers(r.bits(buffers))
 	}
-	if resilient && (!intra || p.writes != allBuffers) {
+	if c.resilient && (!c.intra || p.writes != allBuffers) {
 		r.bits(buffers * s.orderHintBits)
 	}
-	if p.width, p.height = s.width, s.height; p.key && ownSize {
-		p.width, p.height = r.bits(s.widthBits)+1, r.bits(s.heightBits)+1
-	}
-	if !intra {
+	if !c.intra {
 		p.reads = s.readReferences(r)
+	}
+	var codedWidth int
+	if p.size, codedWidth = s.readSize(r, c, referred); o.kind() == typeFrameHeader && codedWidth > 0 { // an OBU of a whole frame has all its tiles
+		s.skipTools(r, c, codedWidth != p.width)
+		p.tiles = s.readTiling(r, codedWidth, p.height)
 	}
 	return p, r.err()
 }
+
+// chosen returns what a sequence header has fixed, or else reads a frame's choice.
+func (r *reader) chosen(fixed int) bool { return fixed == 1 || fixed == perFrame && r.flag() }
 
 func (s *sequence) skipRemovalTimes(r *reader, o obu) {
 	if !s.decoderModel || !r.flag() {
@@ -237,6 +245,10 @@ func (s *sequence) skipRemovalTimes(r *reader, o obu) {
 // readReferences returns every buffer that the header names, whether or not a block uses it.
 func (s *sequence) readReferences(r *reader) (reads levels.Buffers) {
 	if s.orderHintBits > 0 && r.flag() { // the decoder then works them out from all the buffers
+		r.bits(2 * 3)
+		for range references {
+			r.bits(s.deltaIDBits)
+		}
 		return allBuffers
 	}
 	for range references {
@@ -256,6 +268,6 @@ func isKey(obus []obu) bool {
 		return false
 	}
 	s, err := readSequence(obus[header].body)
-	p, pictureErr := s.readPicture(obus[first])
+	p, pictureErr := s.readPicture(obus[first], size{})
 	return err == nil && pictureErr == nil && p.key
 }

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"iter"
+	"slices"
 
 	"spillway.example/spillway/internal/media/timed"
 )
@@ -124,8 +125,23 @@ func (o obu) userData() (seiType int, payload []byte) {
 
 func isTimedMessage(o obu) bool { return timed.IsSEI(o.userData()) }
 
-// SEI yields a temporal unit's user data, with the types that SEI has for it.
-func SEI(unit []byte) iter.Seq2[int, []byte] {
+// withMetadata puts some ahead of a temporal unit's pictures.
+func withMetadata(obus []obu, kind byte, data [][]byte) []obu {
+	at := max(slices.IndexFunc(obus, hasFrameHeader), 0)
+	for i, one := range data {
+		obus = slices.Insert(obus, at+i, obu{[]byte{typeMetadata << 3}, slices.Concat([]byte{kind}, one, []byte{trailingBit})})
+	}
+	return obus
+}
+
+// WithRegisteredData returns a temporal unit with some, such as captions.
+func WithRegisteredData(unit []byte, data [][]byte) []byte {
+	obus, _ := split(unit)
+	return appendSized(nil, withMetadata(obus, metadataRegistered, data)...)
+}
+
+// SEI implements codec.Carrier.
+func (Format) SEI(unit []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {
 		obus, _ := split(unit)
 		for _, o := range obus {

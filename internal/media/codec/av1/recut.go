@@ -25,6 +25,7 @@ var (
 type Recutter struct {
 	sequence sequence
 	header   []byte // that it was read from; nil until there has been a keyframe
+	size     size   // of every picture since then; zero if they differ
 	levels   levels.Tracker
 }
 
@@ -78,17 +79,21 @@ func (r *Recutter) mark(frame *media.Frame, obus []obu) error {
 			plain = plain && o.kind() == typeTileGroup
 			continue
 		}
-		p, err := r.sequence.readPicture(o)
+		p, err := r.sequence.readPicture(o, r.size)
 		if err != nil {
 			return err
 		}
-		if o.kind() == typeFrameHeader && !p.existing && (i+1 == len(obus) || obus[i+1].kind() != typeTileGroup) {
+		if o.kind() == typeFrameHeader && !p.existing && !p.tiles.coveredBy(obus[i+1:]) {
 			return errIncomplete
 		}
 		if p.shown {
 			shown++
 		}
+		if p.size != r.size {
+			r.size = size{}
+		}
 		if p.key {
+			r.size = p.size
 			frame.Width, frame.Height = uint16(min(p.width, math.MaxUint16)), uint16(min(p.height, math.MaxUint16))
 		}
 		plain = plain && !p.existing

@@ -18,7 +18,7 @@ import (
 //go:embed clips
 var files embed.FS
 
-// Clip is 48 frames of ffmpeg's testsrc2 at 160x96, with a keyframe every 32. journal/av1.md has the commands.
+// Clip is 48 frames of ffmpeg's testsrc2 at 160x96, with a keyframe every 32. journal/av1.md and journal/h265.md have the commands.
 type Clip struct {
 	Name     string
 	Codec    media.Codec
@@ -32,11 +32,20 @@ func Clips() []Clip {
 		{"svt-rtc", media.AV1, "av01.0.00M.08", Pictures("svt-rtc")},
 		{"svt-reordered", media.AV1, "av01.0.00M.08", Pictures("svt-reordered")},
 		{"aom-tiles", media.AV1, "av01.0.00M.08", Pictures("aom-tiles")},
+		{"x265-slices", media.H265, "hvc1.1.6.L30.90", Pictures("x265-slices")},
+		{"x265-10-bit", media.H265, "hvc1.2.4.L30.90", Pictures("x265-10-bit")},
 	}
 }
 
 // Pictures returns those of a clip.
 func Pictures(name string) (pictures [][]byte) {
+	if file, err := files.ReadFile("clips/" + name + ".h265"); err == nil {
+		delimiter := []byte("\x00\x00\x00\x01\x46\x01")
+		for _, picture := range bytes.Split(file, delimiter)[1:] {
+			pictures = append(pictures, slices.Concat(delimiter, picture))
+		}
+		return pictures
+	}
 	reader, _, err := ivfreader.NewWith(bytes.NewReader(testkit.Must(files.ReadFile("clips/" + name + ".ivf"))))
 	for err == nil {
 		var picture []byte
@@ -50,7 +59,7 @@ func Pictures(name string) (pictures [][]byte) {
 // Hashes returns one for each picture that ffmpeg decodes. It skips the test if there is no ffmpeg, and fails it on any complaint.
 func Hashes(t *testing.T, codec media.Codec, pictures [][]byte) []string {
 	t.Helper()
-	return HashesOfFile(t, map[media.Codec]string{media.AV1: "obu"}[codec], slices.Concat(pictures...))
+	return HashesOfFile(t, map[media.Codec]string{media.AV1: "obu", media.H265: "hevc"}[codec], slices.Concat(pictures...))
 }
 
 // HashesOfFile is Hashes for a file in one of ffmpeg's formats.
@@ -60,7 +69,7 @@ func HashesOfFile(t *testing.T, format string, file []byte) (hashes []string) {
 		t.Skip(err)
 	}
 	var complaints bytes.Buffer
-	decoder := exec.Command("ffmpeg", strings.Fields("-v error -xerror -threads 1 -f "+format+" -i - -an -fps_mode passthrough -enc_time_base 1/90000 -f framemd5 -")...)
+	decoder := exec.Command("ffmpeg", strings.Fields("-v error -xerror -threads 1 -f "+format+" -i - -an -noautoscale -pix_fmt yuv420p10le -fps_mode passthrough -enc_time_base 1/90000 -f framemd5 -")...)
 	decoder.Stdin, decoder.Stderr = bytes.NewReader(file), &complaints
 	output, err := decoder.Output()
 	if err != nil || complaints.Len() > 0 {

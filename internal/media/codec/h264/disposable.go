@@ -46,7 +46,7 @@ func holdsOnlyItsPicture(units [][]byte, set sequenceSet, priority byte) bool {
 				return false
 			}
 		case typeSEI:
-			if _, whole := parseSEI(unit); !whole || !eachMessage(unit, saysNothing) {
+			if _, whole := parseSEI(unit); !whole || !EachMessage(unit, saysNothing) {
 				return false
 			}
 		case typePrefix, typeFiller:

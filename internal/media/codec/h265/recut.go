@@ -1,0 +1,139 @@
+package h265
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"spillway.example/spillway/internal/media"
+)
+
+// These come of an encoder's settings, so no later keyframe mends them.
+var (
+	ErrProfile    = errors.New("h265: only the Main and Main 10 profiles are carried")
+	ErrInterlaced = errors.New("h265: interlaced video is not carried")
+	ErrReordered  = errors.New("h265: pictures come out of order; set the encoder's B-frames to 0")
+)
+
+var (
+	errSlices = errors.New("h265: a frame lacks its first slice, or has those of two pictures")
+	errNoKey  = errors.New("h265: a picture comes before the first keyframe")
+)
+
+// Recutter implements codec.Recutter. It keeps the track's parameter sets, and puts them before every keyframe.
+type Recutter struct {
+	sets   sets
+	inBand bool // some have come with the video, so a loss may have held others
+	unsent bool // a PPS has changed since the last frame
+
+	keyed      bool
+	subLayers  int  // as the latest keyframe's SPS has it
+	mayReorder bool // likewise
+	reordered  bool // it has, since an SPS last ruled that out
+
+	now, pictureAt uint32 // the timestamps of the next payloads, and of the last frame
+}
+
+// NewRecutter starts from the parameter sets in the SDP. It ignores malformed ones, since the stream may yet bring good ones.
+func NewRecutter(signalled [][]byte) *Recutter {
+	r := &Recutter{sets: sets{}}
+	for _, unit := range signalled {
+		_, _ = r.sets.put(unit)
+	}
+	return r
+}
+
+// MayReorder reports whether the latest keyframe allows for pictures that come out of order.
+func (r *Recutter) MayReorder() bool { return r.mayReorder }
+
+// Begin implements codec.Recutter.
+func (r *Recutter) Begin(timestamp uint32, missing int) {
+	if r.now = timestamp; missing > 0 {
+		r.forget()
+	}
+}
+
+// Salvage implements codec.Recutter. It keeps nothing, since what is missing may have replaced any set.
+func (r *Recutter) Salvage([][]byte) { r.forget() }
+
+func (r *Recutter) forget() {
+	if r.inBand {
+		clear(r.sets)
+	}
+}
+
+// Recut lays a frame out afresh.
+func (r *Recutter) Recut(payloads [][]byte) (*media.Frame, error) {
+	units, err := gather(payloads)
+	if err == nil {
+		units, err = r.absorb(units)
+	}
+	if err != nil {
+		r.forget()
+		return nil, err
+	}
+	coded := slices.DeleteFunc(slices.Clone(units), func(unit []byte) bool { return !isSlice(typeOf(unit)) })
+	if len(coded) == 0 {
+		return nil, nil
+	}
+	for i, slice := range coded {
+		if isFirst(slice[headerBytes:]) != (i == 0) || typeOf(slice) != typeOf(coded[0]) {
+			return nil, errSlices
+		}
+	}
+	frame, sets := &media.Frame{Codec: media.H265, Key: isKey(typeOf(coded[0]))}, [][]byte(nil)
+	switch {
+	case frame.Key:
+		sets, err = r.sets.from(typeVPS), r.takeKey(frame, coded[0])
+	case !r.keyed:
+		err = errNoKey
+	case r.mayReorder && int32(r.now-r.pictureAt) < 0:
+		r.reordered = true
+	case r.unsent:
+		sets = r.sets.from(typePPS)
+	default:
+		// No picture of its own sub-layer refers to it (section 7.4.2.2), and there is none above. Nor is picture order counted from it (8.3.1).
+		kind := typeOf(coded[0])
+		frame.Disposable = kind <= lastNonReference && kind%2 == 0 && temporalID(coded[0]) == r.subLayers-1 && len(coded) == len(units)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if r.reordered {
+		return nil, ErrReordered
+	}
+	r.unsent, r.pictureAt, frame.Payloads = false, r.now, pack(sets, media.MaxPayload)
+	frame.Preamble = frame.Key && len(frame.Payloads) == 1
+	frame.Payloads = append(frame.Payloads, pack(units, media.MaxPayload)...)
+	return frame, nil
+}
+
+// absorb takes a frame's parameter sets, and returns the units that are still to be sent. It drops
+// delimiters and filler, and the timed messages of a recording that is being sent again.
+func (r *Recutter) absorb(units [][]byte) (rest [][]byte, _ error) {
+	for _, unit := range units {
+		switch kind := typeOf(unit); {
+		case inHigherLayer(unit):
+			return nil, ErrProfile
+		case isParameterSet(kind):
+			changed, err := r.sets.put(unit)
+			if r.inBand, r.unsent = true, r.unsent || changed && kind == typePPS; err != nil {
+				return nil, err
+			}
+		case kind != typeDelimiter && kind != typeFiller && !isTimedMessage(unit):
+			rest = append(rest, unit)
+		}
+	}
+	return rest, nil
+}
+
+func (r *Recutter) takeKey(frame *media.Frame, slice []byte) error {
+	sps, err := r.sets.sequenceOf(slice)
+	if r.keyed = err == nil; err != nil {
+		return err
+	}
+	r.subLayers, r.mayReorder = int(sps.MaxSubLayersMinus1)+1, slices.Max(sps.MaxNumReorderPics) > 0
+	r.reordered = r.reordered && r.mayReorder
+	frame.Width, frame.Height = uint16(min(sps.Width(), math.MaxUint16)), uint16(min(sps.Height(), math.MaxUint16))
+	return nil
+}
