@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec"
+	"spillway.example/spillway/internal/media/codec/av1"
 	"spillway.example/spillway/internal/media/codec/h264"
 	"spillway.example/spillway/internal/media/codec/vp8"
 	"spillway.example/spillway/lab/synth"
@@ -42,6 +44,9 @@ type coding interface {
 
 // codingOf returns H.264 for the first of two ladders, and for a stream with temporal levels, whose headers are the simpler to write.
 func (s stream) codingOf(layer int) coding {
+	if s.av1 && layer < media.MaxLayers {
+		return asAV1{}
+	}
 	if (s.disposable > 0 || s.twoLadders) && layer < media.MaxLayers {
 		return asH264{middle: s.middle > 0}
 	}
@@ -123,18 +128,26 @@ func (c asH264) pack(p picture, size int, references uint8) [][]byte {
 	case c.middle: // its list begins with the reference before last
 		head = append(head[:len(head)-1], 0xd1, 0x1f)
 	}
+	return c.Pack(appendText(head, p, size), media.MaxPayload)
+}
+
+func appendText(head []byte, p picture, size int) []byte {
 	body := fmt.Appendf([]byte(pictureMark), pictureText, p.number, p.layer, p.key, p.disposable, p.middle, p.passes, p.sinceBase)
 	body = append(body, bytes.Repeat([]byte{'.'}, max(size-len(head)-len(body)-sumDigits, 0))...)
-	return c.Pack(fmt.Appendf(append(head, body...), checksumText, crc32.ChecksumIEEE(body)), media.MaxPayload)
+	return fmt.Appendf(append(head, body...), checksumText, crc32.ChecksumIEEE(body))
 }
 
 func (c asH264) unpack(scratch *[]byte, payloads [][]byte) (picture, bool) {
-	frame, err := c.Unpack((*scratch)[:0], payloads)
+	return unpackText(c, scratch, payloads)
+}
+
+func unpackText(format codec.Format, scratch *[]byte, payloads [][]byte) (picture, bool) {
+	frame, err := format.Unpack((*scratch)[:0], payloads)
 	start, end := bytes.Index(frame, []byte(pictureMark)), len(frame)-sumDigits
 	if *scratch = frame; err != nil || start < 0 || start > end || string(frame[end:]) != fmt.Sprintf(checksumText, crc32.ChecksumIEEE(frame[start:end])) {
 		return picture{}, false
 	}
-	return c.peek(frame)
+	return asH264{}.peek(frame)
 }
 
 func (asH264) peek(payload []byte) (p picture, ok bool) {
@@ -145,3 +158,25 @@ func (asH264) peek(payload []byte) (p picture, ok bool) {
 	}
 	return p, ok
 }
+
+// asAV1 makes a frame of one OBU, with the same text behind its header.
+type asAV1 struct{ av1.Format }
+
+func (asAV1) codec() media.Codec { return media.AV1 }
+
+func (c asAV1) pack(p picture, size int, _ uint8) [][]byte {
+	const hasSize, afterAMiddleFrame = 0x02, 3
+	var head []byte
+	if p.key {
+		sequence := synth.AV1Sequence(180 << p.layer)
+		head = append([]byte{sequence[0] | hasSize, byte(len(sequence) - 1)}, sequence[1:]...)
+	}
+	truth := synth.Truth{Key: p.key, Disposable: p.disposable, Middle: p.middle, AboveMiddle: p.sinceBase == afterAMiddleFrame}
+	return c.Pack(appendText(synth.AppendAV1Header(head, truth), p, size), media.MaxPayload)
+}
+
+func (c asAV1) unpack(scratch *[]byte, payloads [][]byte) (picture, bool) {
+	return unpackText(c, scratch, payloads)
+}
+
+func (asAV1) peek(payload []byte) (picture, bool) { return asH264{}.peek(payload) }

@@ -69,7 +69,7 @@ type server struct {
 
 // start starts the fleet and the sender, and returns once the edges are fed.
 func (w *world) start(l layout) {
-	l.noMigration = l.noMigration || w.noMigration
+	l.noMigration, l.stream.av1 = l.noMigration || w.noMigration, w.av1
 	w.layout, w.network.MediaPort, w.network.Thinning = l, mediaPort, cmp.Or(l.thinning, 1)
 	w.step("%+v", l)
 	if l.zones.count > 0 {

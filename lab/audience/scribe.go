@@ -19,6 +19,7 @@ type scribe struct {
 	*check.Viewer
 	viewer     *Viewer
 	witness    bool
+	av1Type    uint8         // as the answers have it
 	sessions   []int         // the checker's number for each of the viewer's sessions
 	sources    []dial.Source // of the latest session's pictures
 	overflowed int64         // packets that the link's queues had dropped by its last loss
@@ -63,6 +64,11 @@ func (s *scribe) Admitted(now mono.Time, _ int, grant *dial.Grant) {
 		if !line.Audio && len(s.sources) < len(s.viewer.spec.Streams) {
 			s.sources = append(s.sources, line.Source)
 		}
+		for _, format := range line.Formats {
+			if format.Codec() == media.AV1 {
+				s.av1Type = format.PayloadType
+			}
+		}
 	}
 }
 
@@ -72,15 +78,22 @@ func (s *scribe) Connected(now mono.Time) {
 }
 
 func (s *scribe) Frame(now mono.Time, stream int, codec media.Codec, frame *assemble.Frame) {
-	if codec == media.Opus {
-		s.Audio(s.viewer.audience.time(now), stream, frame.Payloads[0])
-	} else {
-		s.Video(s.viewer.audience.time(now), stream, frame.Payloads)
+	switch at := s.viewer.audience.time(now); codec {
+	case media.Opus:
+		s.Audio(at, stream, frame.Payloads[0])
+	case media.AV1:
+		s.VideoAV1(at, stream, frame.Payloads)
+	default:
+		s.Video(at, stream, frame.Payloads)
 	}
 }
 
 func (s *scribe) tap(now mono.Time, session, stream int, header *rtp.Header, payload []byte) {
-	s.Packet(s.viewer.audience.time(now), s.sessions[session], stream, header, payload)
+	if at := s.viewer.audience.time(now); header.PayloadType == s.av1Type {
+		s.PacketAV1(at, s.sessions[session], stream, header, payload)
+	} else {
+		s.Packet(at, s.sessions[session], stream, header, payload)
+	}
 }
 
 func (s *scribe) playoutDelay(now mono.Time, stream int, extension []byte) {

@@ -25,7 +25,9 @@ type Spec struct {
 	Token string
 	// Sounds is how many of the streams, from the first, are also heard.
 	Sounds int
-	Link   link.Settings
+	// AV1 has it offer that codec too.
+	AV1  bool
+	Link link.Settings
 	// Options can limit the viewer to AES-CM or to TCP. Over TCP only the link's delay and rate apply.
 	dial.Options
 	// Offload takes whole trains from the kernel (UDP_GRO), as a network card would split them for the server.

@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/prefetch"
 	"spillway.example/spillway/internal/client/viewer"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/lab/handshake"
 	"spillway.example/spillway/lab/synth"
 )
@@ -64,6 +65,9 @@ func newViewer(a *Audience, w *worker, spec Spec) (*Viewer, error) {
 	config := viewer.Config{
 		Target: target, Offer: viewer.BrowserOffer(len(spec.Streams), spec.Sounds), Options: spec.Options,
 		Identity: a.identity, Patient: true, Lines: !spec.NeverAsks, Stock: spec.NeverAsks, FeedbackInterval: spec.FeedbackInterval, Seed: seed, PlayoutDelay: v.scribe.playoutDelay,
+	}
+	if spec.AV1 {
+		config.Offer = config.Offer.With(media.AV1)
 	}
 	if spec.Witness {
 		config.Tap = v.scribe.tap

@@ -197,7 +197,7 @@ func (t *trial) measureSenders(r readings) {
 		eachRequestGap(s, func(_ record.Request, gap time.Duration) { gaps = append(gaps, gap) })
 
 		rate, sending := s.Audio, 0.0
-		for _, layer := range s.Layers {
+		for _, layer := range slices.Concat(s.Layers, s.AV1) {
 			rate += layer.Rate
 		}
 		for _, span := range s.Sending {

@@ -36,14 +36,23 @@ type picture struct {
 
 // Video judges a frame that reached the decoder, given as its RTP payloads or as its NAL units.
 func (v *Viewer) Video(now time.Time, line int, payloads [][]byte) {
+	if v.condensed {
+		v.video(now, line, payloads, (*synth.Reader).AddCondensed)
+	} else {
+		v.video(now, line, payloads, (*synth.Reader).Add)
+	}
+}
+
+// VideoAV1 is Video for the RTP payloads of that codec, which are never condensed.
+func (v *Viewer) VideoAV1(now time.Time, line int, payloads [][]byte) {
+	v.video(now, line, payloads, (*synth.Reader).AddAV1)
+}
+
+func (v *Viewer) video(now time.Time, line int, payloads [][]byte, add func(*synth.Reader, []byte)) {
 	v.update(now, func(at record.Millis) {
 		p := &v.pictures[line]
 		for _, payload := range payloads {
-			if v.condensed {
-				p.reader.AddCondensed(payload)
-			} else {
-				p.reader.Add(payload)
-			}
+			add(&p.reader, payload)
 		}
 		previous, begun := p.video.last, p.video.begun
 		truth, err := p.reader.Finish()
@@ -56,7 +65,7 @@ func (v *Viewer) Video(now time.Time, line int, payloads [][]byte) {
 		} else {
 			v.account.Lines[line].Start = v.stall(line, v.account.From, at, 0)
 		}
-		if !begun || truth.Layer != previous.Layer {
+		if !begun || truth.Layer != previous.Layer || truth.AV1 != previous.AV1 {
 			v.recorder.tally.Switches.Add(at, 1)
 		}
 		delay := now.Sub(truth.Sent) - v.linkDelay

@@ -33,6 +33,15 @@ type wire struct {
 // padding, and not a retransmission. The session is the one that Admitted returned.
 // Once the witness's own link has lost a packet, the wire proves nothing and is ignored.
 func (v *Viewer) Packet(now time.Time, session, line int, header *rtp.Header, payload []byte) {
+	v.packet(now, session, line, header, payload, (*synth.Reader).Add)
+}
+
+// PacketAV1 is Packet for one with that payload type.
+func (v *Viewer) PacketAV1(now time.Time, session, line int, header *rtp.Header, payload []byte) {
+	v.packet(now, session, line, header, payload, (*synth.Reader).AddAV1)
+}
+
+func (v *Viewer) packet(now time.Time, session, line int, header *rtp.Header, payload []byte, add func(*synth.Reader, []byte)) {
 	v.update(now, func(at record.Millis) {
 		if v.lossy {
 			return
@@ -48,7 +57,7 @@ func (v *Viewer) Packet(now time.Time, session, line int, header *rtp.Header, pa
 			cut, _ := w.reader.Finish() // it is flawed whatever the reader says
 			flaw(record.Damaged, cut.Frame, "its last packet never came")
 		}
-		w.reader.Add(payload)
+		add(&w.reader, payload)
 		w.timestamp, w.midFrame = header.Timestamp, !header.Marker
 		if header.Marker {
 			v.finishWireFrame(w, flaw)

@@ -7,6 +7,8 @@ type Sender struct {
 	Stream string  `json:"stream"`
 	Audio  int     `json:"audio,omitempty"` // bit/s
 	Layers []Layer `json:"layers"`          // lowest first
+	// AV1 is its second ladder, if it has one. In Requests, those layers count from MaxLayers.
+	AV1 []Layer `json:"av1,omitempty"`
 	// Sending lists when it had a publication and was sending video on it.
 	Sending []Span `json:"sending"`
 	// Match is when it was meant to send, if it is one of many small broadcasts.

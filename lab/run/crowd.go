@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"slices"
 	"strings"
@@ -104,6 +105,7 @@ func (c *crowd) spec(visit scenario.Visit) audience.Spec {
 		Token:   c.server.Token, Link: c.link(g), Offload: c.scenario.Offload,
 		Options: dial.Options{TCP: g.TCP, CounterMode: g.AESCM}, FeedbackInterval: g.Feedback, Conduct: g.Conduct.Conduct,
 	}
+	spec.AV1 = math.Mod(float64(visit.ID)*math.Phi, 1) < float64(g.AV1) // which spreads them evenly over any run of viewers
 	if visit.Vanish {
 		spec.Conduct = audience.Vanish
 	} else if visit.Stock {

@@ -64,6 +64,9 @@ type Group struct {
 	// Local keeps them, in a list of machines, to those that always have an edge of their own.
 	Local bool `yaml:"local"`
 
+	// AV1 is the part of them that decodes it.
+	AV1 link.Share `yaml:"av1,omitempty"`
+
 	Conduct  Conduct       `yaml:"conduct"`
 	TCP      bool          `yaml:"tcp"`      // they have no UDP
 	AESCM    bool          `yaml:"aes_cm"`   // they have no AES-GCM

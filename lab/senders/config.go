@@ -25,6 +25,10 @@ type Config struct {
 	Disposable float64 `yaml:"disposable,omitempty"`
 	// Middle is the share in frames of a middle level, which every fourth frame then is. It needs Disposable. A browser's three levels have 0.25.
 	Middle float64 `yaml:"middle,omitempty"`
+	// Codec is that of the layers: "h264" (the default) or "av1".
+	Codec string `yaml:"codec,omitempty"`
+	// AV1 adds a second ladder in that codec, at this share of each layer's rate. It is a given, and so says nothing of what AV1 saves.
+	AV1 float64 `yaml:"av1,omitempty"`
 
 	// Trail is what its URLs state as trail=. DefaultTrail leaves that out, as a stock encoder does.
 	Trail        time.Duration `yaml:"trail,omitempty"`
@@ -89,6 +93,24 @@ type Layer struct {
 	// FirstSequence and FirstTimestamp are random unless they are set.
 	FirstSequence  *uint16 `yaml:"first_sequence,omitempty"`
 	FirstTimestamp *uint32 `yaml:"first_timestamp,omitempty"`
+
+	av1   bool
+	ratio float64 // of its frames' sizes to what its rate makes them
+}
+
+// tracks returns the layers, and then those of any second ladder.
+func (c Config) tracks() (tracks []Layer) {
+	for _, layer := range c.Layers {
+		layer.av1, layer.ratio = c.Codec == "av1", 1
+		tracks = append(tracks, layer)
+	}
+	if c.AV1 > 0 {
+		for _, layer := range c.Layers {
+			layer.av1, layer.ratio, layer.Name = true, c.AV1, layer.Name+"-a"
+			tracks = append(tracks, layer)
+		}
+	}
+	return tracks
 }
 
 // Tidewater returns the Tidewater Cup's senders: a game feed and three casters, 32 Mbit/s in all.
@@ -116,6 +138,8 @@ func (c Config) Validate() error {
 		within("the number of layers", len(c.Layers), 1, media.MaxLayers),
 		within("disposable", c.Disposable, 0, 0.5),
 		within("middle", c.Middle, 0, min(c.Disposable, 0.25)),
+		within("av1", c.AV1, 0, 1),
+		oneOf("codec", cmp.Or(c.Codec, "h264"), "h264", "av1"),
 		within("audio", c.Audio, 0, 400*link.Kbit),
 		within("packet_size", c.PacketSize, 200, 1500),
 		within("keyframes.every", c.Keyframes.Every, time.Millisecond, 24*time.Hour),
@@ -130,6 +154,10 @@ func (c Config) Validate() error {
 	switch {
 	case c.Stream == "":
 		return errors.New("a sender needs a stream name")
+	case c.Codec == "av1" && c.AV1 > 0:
+		err = errors.New("av1 adds a ladder to one of H.264, so leave it or codec out")
+	case (c.Codec == "av1" || c.AV1 > 0) && (c.ParameterSets != "every" || c.Marker == "unit"):
+		err = errors.New("AV1 has its sequence header in every keyframe, and one marker in each frame")
 	case c.ParameterSets == "sdp" && len(c.Layers) > 1:
 		err = errors.New("the SDP can hold the parameter sets of one layer only")
 	case err == nil && c.Link != nil:

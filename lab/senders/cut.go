@@ -80,3 +80,26 @@ func (c *cutter) fragment(unit []byte) {
 func endsUnit(payload []byte) bool {
 	return payload[0]&typeMask != fragment || payload[1]&fragmentEnd != 0
 }
+
+// cutAV1 is cut for the OBUs of a frame, of which all but the last are small. Each has its length, which the server's cutting leaves out.
+func (c *cutter) cutAV1(obus [][]byte) [][]byte {
+	const continues, unfinished, newSequence, lengthBytes = 0x80, 0x40, 0x08, 2
+	c.buffer, c.payloads = append(c.buffer[:0], 0), c.payloads[:0]
+	for _, obu := range obus[:len(obus)-1] {
+		c.buffer = append(binary.AppendUvarint(c.buffer, uint64(len(obu))), obu...)
+		c.buffer[0] = newSequence
+	}
+	for start, body := 0, obus[len(obus)-1]; len(body) > 0; {
+		size := min(c.limit-(len(c.buffer)-start)-lengthBytes, len(body))
+		if left := (len(body) + size - 1) / size; c.even {
+			size = len(body) / left
+		}
+		c.buffer = append(binary.AppendUvarint(c.buffer, uint64(size)), body[:size]...)
+		if body = body[size:]; len(body) > 0 {
+			c.buffer[start] |= unfinished
+		}
+		c.payloads = append(c.payloads, c.buffer[start:])
+		start, c.buffer = len(c.buffer), append(c.buffer, continues)
+	}
+	return c.payloads
+}

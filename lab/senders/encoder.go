@@ -33,7 +33,7 @@ const never = time.Duration(math.MaxInt64)
 
 func newEncoder(config *Config, index, rank int, options Options) (*encoder, error) {
 	e := &encoder{
-		config: config, layer: config.Layers[index], rank: rank, coded: options.Coded,
+		config: config, layer: config.tracks()[index], rank: rank, coded: options.Coded,
 		cutter: cutter{limit: config.PacketSize - publish.Overhead, even: config.Cut == "chromium"},
 		random: rand.New(rand.NewPCG(options.Seed, uint64(synth.TagOf(config.Stream))<<8|uint64(rank))),
 	}
@@ -42,7 +42,7 @@ func newEncoder(config *Config, index, rank int, options Options) (*encoder, err
 
 // resize begins a new sequence of pictures, with new parameter sets.
 func (e *encoder) resize(height int) error {
-	video, err := synth.NewVideo(synth.VideoConfig{Stream: e.config.Stream, Layer: uint8(e.rank), Height: height, Slices: e.config.Slices, Middle: e.config.Middle > 0})
+	video, err := synth.NewVideo(synth.VideoConfig{Stream: e.config.Stream, Layer: uint8(e.rank), Height: height, Slices: e.config.Slices, Middle: e.config.Middle > 0, AV1: e.layer.av1})
 	if err == nil {
 		e.video, e.layer.Height = video, height
 		e.restart()
@@ -80,14 +80,16 @@ func (e *encoder) encode(publication uint16, sent time.Time) ([][]byte, synth.Tr
 	if !e.still {
 		e.sceneAt = e.captured()
 	}
-	shot.At, shot.Bytes = e.sceneAt, int(float64(mean)*(1+sizeSpread*(e.random.Float64()-e.random.Float64())))
+	shot.At, shot.Bytes = e.sceneAt, int(float64(mean)*e.layer.ratio*(1+sizeSpread*(e.random.Float64()-e.random.Float64())))
 	e.frame++
 
 	units, truth := e.video.Encode(shot)
 	whole := units
 	if truth.Key {
-		sps, pps := e.video.ParameterSets()
-		whole = append([][]byte{sps, pps}, units...)
+		whole = append(e.video.Headers(), units...)
+	}
+	if e.layer.av1 {
+		return e.cutter.cutAV1(whole), truth
 	}
 	if e.coded != nil {
 		e.coded(e.config.Stream, e.layer.Height, whole)

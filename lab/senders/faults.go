@@ -87,12 +87,17 @@ func (s *Sender) change(f func()) {
 	f()
 }
 
+// changeLayer changes a layer in each codec.
 func (s *Sender) changeLayer(rank int, f func(*encoder) error) (err error) {
-	for _, e := range s.cameras[0].encoders {
-		if e.rank == rank {
-			s.change(func() { err = f(e) })
-			return err
-		}
+	if rank < 0 || rank >= len(s.config.Layers) {
+		return fmt.Errorf("sender %q has no layer %d", s.config.Stream, rank)
 	}
-	return fmt.Errorf("sender %q has no layer %d", s.config.Stream, rank)
+	s.change(func() {
+		for _, e := range s.cameras[0].encoders {
+			if e.rank == rank {
+				err = errors.Join(err, f(e))
+			}
+		}
+	})
+	return err
 }

@@ -21,8 +21,8 @@ type ledger struct {
 
 	mu            sync.Mutex
 	account       record.Sender
-	sending, deaf bool                    // the last span of that list is still open
-	counted       [media.MaxLayers]uint32 // one past each layer's latest frame, which a second camera also sends
+	sending, deaf bool                      // the last span of that list is still open
+	counted       [media.VideoTracks]uint32 // one past each layer's latest frame, which a second camera also sends
 	lag           time.Duration
 }
 
@@ -34,6 +34,9 @@ func newLedger(config *Config, options Options) *ledger {
 	for rank, i := range config.byRate() {
 		l.ranks[i] = rank
 		l.account.Layers = append(l.account.Layers, record.Layer{Rate: int(config.Layers[i].Rate)})
+		if config.AV1 > 0 {
+			l.account.AV1 = append(l.account.AV1, record.Layer{Rate: int(float64(config.Layers[i].Rate) * config.AV1)})
+		}
 	}
 	l.write(func(now record.Millis) { mark(&l.account.Deaf, &l.deaf, config.Keyframes.Deaf, now) })
 	return l
@@ -50,7 +53,7 @@ func (l *ledger) write(f func(now record.Millis)) {
 func (l *ledger) requested(arrived mono.Time, layer int) (answers bool) {
 	at := wallTime(arrived)
 	l.write(func(record.Millis) {
-		l.account.Requests = append(l.account.Requests, record.Request{At: at.Sub(l.start), Layer: l.ranks[layer]})
+		l.account.Requests = append(l.account.Requests, record.Request{At: at.Sub(l.start), Layer: l.ranks[layer%len(l.ranks)] + layer/len(l.ranks)*record.MaxLayers})
 		answers = !l.deaf
 	})
 	return answers
@@ -70,8 +73,11 @@ func (l *ledger) sentFrame(truth synth.Truth, late time.Duration) {
 	l.write(func(now record.Millis) {
 		mark(&l.account.Sending, &l.sending, true, now)
 		l.lag = max(l.lag, late)
-		layer := &l.account.Layers[truth.Layer]
-		if counted := &l.counted[truth.Layer]; truth.Frame >= *counted {
+		layer, counted := &l.account.Layers[truth.Layer], &l.counted[truth.Layer]
+		if truth.AV1 && l.account.AV1 != nil {
+			layer, counted = &l.account.AV1[truth.Layer], &l.counted[truth.Layer+media.MaxLayers]
+		}
+		if truth.Frame >= *counted {
 			*counted = truth.Frame + 1
 			layer.Frames.Add(now, 1)
 			layer.Bytes += int64(truth.Length)
@@ -103,10 +109,15 @@ func (l *ledger) snapshot() (s record.Sender) {
 		mark(&l.account.Deaf, &l.deaf, l.deaf, now)
 		s = l.account
 		s.Sending, s.Deaf, s.Requests = slices.Clone(s.Sending), slices.Clone(s.Deaf), slices.Clone(s.Requests)
-		s.Uplink, s.NACKed, s.Layers = slices.Clone(s.Uplink), slices.Clone(s.NACKed), slices.Clone(s.Layers)
-		for i, layer := range s.Layers {
-			s.Layers[i].Frames, s.Layers[i].Keyframes = slices.Clone(layer.Frames), slices.Clone(layer.Keyframes)
-		}
+		s.Uplink, s.NACKed, s.Layers, s.AV1 = slices.Clone(s.Uplink), slices.Clone(s.NACKed), cloneLayers(s.Layers), cloneLayers(s.AV1)
 	})
 	return s
+}
+
+func cloneLayers(layers []record.Layer) []record.Layer {
+	layers = slices.Clone(layers)
+	for i, layer := range layers {
+		layers[i].Frames, layers[i].Keyframes = slices.Clone(layer.Frames), slices.Clone(layer.Keyframes)
+	}
+	return layers
 }

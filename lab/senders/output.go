@@ -19,7 +19,7 @@ import (
 
 // camera is the encoders of one picture, and the connections that carry it. The sender's lock guards it.
 type camera struct {
-	encoders    []*encoder // in the order of config.Layers
+	encoders    []*encoder // in the order of config.tracks
 	outputs     []*output
 	publication uint16
 	asked       atomic.Int64 // the mono.Time of the first request that the encoders have not heard of; zero if none
@@ -37,7 +37,7 @@ type output struct {
 	publisher *publish.Publisher // nil during a restart
 	session   *publish.Session   // the one last written to
 	paused    bool
-	unchained [media.MaxLayers]bool // the camera has coded a frame that did not go this way
+	unchained [media.VideoTracks]bool // the camera has coded a frame that did not go this way
 }
 
 // addCamera adds encoders whose periodic keyframes come phase later than the configured ones.
@@ -45,8 +45,8 @@ func (s *Sender) addCamera(options Options, phase time.Duration) (*camera, error
 	config, c := s.config, new(camera)
 	config.Keyframes.Phase += phase
 	c.publication = uint16(len(s.cameras)) << 12 // a reference to another camera's frame is then no chain
-	for i := range config.Layers {
-		e, err := newEncoder(&config, i, s.ledger.ranks[i], options)
+	for i := range config.tracks() {
+		e, err := newEncoder(&config, i, s.ledger.ranks[i%len(config.Layers)], options)
 		if err != nil {
 			return nil, err
 		}
@@ -68,12 +68,15 @@ func (s *Sender) addOutput(options Options, c *camera, origin string, priority *
 		Options: dial.Options{CounterMode: config.CounterMode},
 		Codec:   media.H264, Audio: config.Audio > 0, Observer: o, UnstatedMarkers: config.Marker == "unstated",
 	}
-	for i, layer := range config.Layers {
+	for i, layer := range config.tracks() {
 		o.publishing.Layers = append(o.publishing.Layers, publish.Layer{
 			RID: layer.Name, FirstSequence: layer.FirstSequence, FirstTimestamp: layer.FirstTimestamp,
-			NoRepair:    config.Repair == "none" || config.Repair == "top" && s.ledger.ranks[i] < len(config.Layers)-1,
+			NoRepair:    config.Repair == "none" || config.Repair == "top" && s.ledger.ranks[i%len(config.Layers)] < len(config.Layers)-1,
 			NoisyRepair: config.Repair == "noise", NoReports: config.NoReports, ReportError: layer.ReportError,
 		})
+		if layer.av1 {
+			o.publishing.Layers[i].Codec = media.AV1
+		}
 		if config.Marker == "unit" {
 			o.publishing.Layers[i].Marks = endsUnit
 		}

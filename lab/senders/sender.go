@@ -30,7 +30,7 @@ type Options struct {
 	Start time.Time // what the record's times count from; default now
 	Seed  uint64
 	Log   *slog.Logger // nil is silent
-	// Coded, if set, is shown every frame's NAL units, with the parameter sets before each
+	// Coded, if set, is shown every H.264 frame's NAL units, with the parameter sets before each
 	// keyframe. It must not keep them. Different senders call it at the same time.
 	Coded func(stream string, height int, units [][]byte)
 }

@@ -12,9 +12,12 @@ type reference struct {
 	frame       uint32
 	layer       uint8
 	publication uint16
+	av1         bool
 }
 
-func (t Truth) picture(frame uint32) reference { return reference{true, frame, t.Layer, t.Publication} }
+func (t Truth) picture(frame uint32) reference {
+	return reference{true, frame, t.Layer, t.Publication, t.AV1}
+}
 
 // Decodes reports whether the decoder holds what a frame needs.
 func (h *Held) Decodes(t Truth) bool {

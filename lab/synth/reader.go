@@ -38,6 +38,7 @@ type Reader struct {
 	fragmenting bool
 	malformed   bool
 	sps, pps    bool
+	begun       bool // it has had a payload of AV1
 }
 
 // Add takes the next H.264 payload of the frame, without RTP header or padding.
@@ -58,7 +59,7 @@ func (r *Reader) Add(payload []byte) {
 	}
 }
 
-// HasParameterSets reports whether the frame so far has brought an SPS and a PPS.
+// HasParameterSets reports whether the frame so far has brought an SPS and a PPS, or AV1's sequence header.
 func (r *Reader) HasParameterSets() bool { return r.sps && r.pps }
 
 // Finish returns the truth of the frame that was added, and makes ready for the next.

@@ -1,4 +1,4 @@
-// Package synth writes H.264 and Opus that real decoders play, with no codec
+// Package synth writes H.264 and Opus that real decoders play, and AV1 that servers carry, with no codec
 // installed, and reads back the truth that each frame carries about itself.
 //
 // The checker relies on this package, so it shares no code with the server.
@@ -25,6 +25,7 @@ type Truth struct {
 	Middle      bool // only the disposable frame after it does
 	AboveMiddle bool // it is that frame
 	Audio       bool
+	AV1         bool // its layer is of that ladder
 }
 
 // StreamTag stands for a stream's name in a few bytes.
@@ -45,7 +46,8 @@ const (
 	// headBytes is how far into a frame's coded bytes the truth may reach.
 	headBytes = 64
 
-	layerMask      = 0x07
+	layerMask      = 0x03
+	av1Flag        = 0x04
 	middleFlag     = 0x08 // beside disposableFlag, it stands for AboveMiddle
 	keyFlag        = 0x10
 	audioFlag      = 0x20
@@ -77,6 +79,9 @@ func (t Truth) appendFields(b []byte) []byte {
 	flags := uint64(t.Layer & layerMask)
 	if t.Key {
 		flags |= keyFlag
+	}
+	if t.AV1 {
+		flags |= av1Flag
 	}
 	if t.Audio {
 		flags |= audioFlag
@@ -121,6 +126,7 @@ func parseTruth(b []byte) (t Truth, checksum uint64) {
 	flags := field(1)
 	t.Layer, t.Key, t.Audio, t.Disposable = uint8(flags&layerMask), flags&keyFlag != 0, flags&audioFlag != 0, flags&disposableFlag != 0
 	t.Middle, t.AboveMiddle = flags&middleFlag != 0 && !t.Disposable, flags&middleFlag != 0 && t.Disposable
+	t.AV1 = flags&av1Flag != 0
 	t.Sent = time.UnixMicro(int64(field(8)))
 	return t, field(checksumBytes)
 }

@@ -20,6 +20,8 @@ type VideoConfig struct {
 	Slices int // per frame; 0 means 1
 	// Middle allows frames of a middle temporal level, for which the decoder keeps two references.
 	Middle bool
+	// AV1 takes the place of H.264.
+	AV1 bool
 }
 
 // Video writes the frames of one layer. One goroutine owns it.
@@ -80,11 +82,19 @@ func Capacity(height int) int { return geometryOf(height).macroblocks() * rawByt
 // ParameterSets returns the SPS and PPS, which a decoder needs before the first keyframe.
 func (v *Video) ParameterSets() (sps, pps []byte) { return v.sps, v.pps }
 
-// Encode returns the frame's NAL units, without parameter sets, and the truth that they carry.
+// Headers returns those two, or AV1's sequence header.
+func (v *Video) Headers() [][]byte {
+	if v.config.AV1 {
+		return [][]byte{AV1Sequence(v.config.Height)}
+	}
+	return [][]byte{v.sps, v.pps}
+}
+
+// Encode returns the frame's NAL units or OBUs, without parameter sets, and the truth that they carry.
 // The units are good until the next call.
 func (v *Video) Encode(shot Shot) ([][]byte, Truth) {
 	truth := Truth{
-		Stream: TagOf(v.config.Stream), Publication: shot.Publication, Layer: v.config.Layer, Sent: shot.Sent,
+		Stream: TagOf(v.config.Stream), Publication: shot.Publication, Layer: v.config.Layer, Sent: shot.Sent, AV1: v.config.AV1,
 		Frame: shot.Frame, Reference: v.reference, Key: shot.Key || v.coder.keyframes == 0,
 	}
 	cost := &v.mosaicBytes[0]
@@ -100,6 +110,9 @@ func (v *Video) Encode(shot Shot) ([][]byte, Truth) {
 		truth.Middle, v.reference, cost = true, shot.Frame, &v.mosaicBytes[3]
 	default:
 		truth.Reference, v.reference, v.base = v.base, shot.Frame, shot.Frame
+	}
+	if v.config.AV1 {
+		return v.encodeAV1(truth, shot.Bytes)
 	}
 
 	// Thin layers pay for the counter first, and move the scenery when they can afford to.

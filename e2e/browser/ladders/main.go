@@ -1,6 +1,7 @@
 // Ladders publishes the lab's numbered pictures in several codecs, for the browser tests. ffmpeg makes all but the H.264 ones beforehand.
 //
 //	SPILLWAY_TOKEN=... ladders URL H264:360 VP8:180
+//	ladders FILE.h264 360    # only writes the pictures of one height
 package main
 
 import (
@@ -32,6 +33,10 @@ var encoders = map[string]string{
 }
 
 func main() {
+	if strings.HasSuffix(os.Args[1], ".h264") {
+		testkit.Must(0, os.WriteFile(os.Args[1], bytes.Join(film(testkit.Must(strconv.Atoi(os.Args[2]))), nil), 0o600))
+		return
+	}
 	options := client.PublishOptions{Token: os.Getenv("SPILLWAY_TOKEN"), Trail: new(time.Duration), Wait: true}
 	layers := make([][][]byte, len(os.Args[2:]))
 	var making sync.WaitGroup

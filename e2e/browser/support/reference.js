@@ -4,7 +4,7 @@ import { installed } from './programs.js';
 
 /**
  * Decodes a layer with ffmpeg, and returns a key for each of its pictures.
- * @param {string} file H.264, as the sender sent it
+ * @param {string} file the video, as the sender sent it
  * @param {number} height
  */
 export async function referenceDecode(file, height) {

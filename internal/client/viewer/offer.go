@@ -71,7 +71,7 @@ func (o Offer) With(codec media.Codec) Offer {
 	lines := slices.Clone(o.lines)
 	for i, line := range lines {
 		if !line.Audio {
-			lines[i].Formats = append([]dial.Format{newer[codec]}, line.Formats...)
+			lines[i] = dial.Line{Extensions: line.Extensions, Formats: append([]dial.Format{newer[codec]}, line.Formats...)} // without any text that was prepared
 		}
 	}
 	return Offer{lines}
