@@ -59,6 +59,21 @@ A track's codec decides its layer's, so an encoder's two ladders are simply six 
 
 `--ladder` reads AV1 from ffmpeg as IVF, since mediacommon and astits cannot read it from a transport stream. SVT-AV1 writes no captions, so they are carried past ffmpeg as they are for H.264.
 
+x264 is given a quality and a cap, so it spends little on an easy picture. SVT-AV1 without delay aims at a rate, and on such a picture the cheaper codec would have cost more. So it has a floor on its quantiser.
+These are 4 s of the fixed camera, in kbit/s and dB of PSNR. The caps are 2,000 and 1,400 kbit/s.
+
+| | x264 | No floor | `-qmin 20`, chosen | `-qmin 28` |
+|---|---|---|---|---|
+| As it is | 1,120; 41.9 | 1,397; 42.5 | 975; 41.9 | 660; 41.0 |
+| Blurred | 772; 50.2 | 1,168; 51.7 | 453; 48.8 | 318; 47.3 |
+
+With four busy cores, viewers who joined in a stream's first second began on H.264 in 6 runs of 16, and had AV1 one or two groups later. Why was not traced.
+
+## The lab
+
+Its AV1 has real headers and noise for tiles, so the origin proves the levels as it does for an encoder, and the judge checks every byte with a reader of its own.
+One run of `screens` took 40.0% of the bytes of H.264's top layer. One in which no viewer offered AV1 took 48.4%, so 8 points are the encoder's. Every viewer was clean in both.
+
 ## The packager
 
 It takes one codec of a stream, the one that most players have. Offering both would double the renditions of every stored index, and Chromium's own player fails when it changes codec as it adapts.

@@ -29,5 +29,5 @@ faults:
   - {at: 30s, do: kill, target: the busiest edge}
 
 thresholds:
-  bytes_of_full: 43% # the sizes and pauses make it 50.5%, and AV1 takes that to 41.7%
+  bytes_of_full: 43% # by the layers' rates, sizes and pauses make it 50.5%, and AV1 41.7%
   edge_gap_p99: 2.5s

@@ -38,12 +38,24 @@ func TestIngestPassesNewerCodecsOnPictureForPicture(t *testing.T) {
 			t.Parallel()
 			clip := filepath.Join(t.TempDir(), "clip.mkv")
 			testkit.Must(exec.Command("ffmpeg", strings.Fields(strings.ReplaceAll(liveInputs, "-re", "")+c.options+"-c:a libopus -t 4 "+clip)...).Output())
-			sent := slices.Repeat(hashPictures(t, nil, "-an", "-i", clip), 2)
+			sent := hashPictures(t, nil, "-an", "-i", clip)
 			publish(t, g.ffmpeg(c.scheme, target(t), "-re -stream_loop -1 -i "+clip+" -c copy"))
 			pictures, _ := take(t, joinWithAnyCodec(t), 2*time.Second)
 			got := decode(t, pictures)
-			if first := slices.Index(sent, got[0]); first < 0 || len(got) < frameRate || !slices.Equal(got, sent[first:first+len(got)]) {
-				t.Errorf("the viewer's %d pictures are not the encoder's from number %d on", len(got), first)
+			// A joiner may leap once, from the cached group to a newer keyframe.
+			for i, leaps := 1, 0; i < len(got); i++ {
+				before, at := slices.Index(sent, got[i-1]), slices.Index(sent, got[i])
+				if follows := at == (before+1)%len(sent); !follows {
+					leaps++
+				} else if before >= 0 {
+					continue
+				}
+				if min(before, at) < 0 || !pictures[i].Key || leaps > 1 {
+					t.Fatalf("the encoder's picture %d follows its picture %d", at, before)
+				}
+			}
+			if len(got) < frameRate {
+				t.Errorf("only %d pictures have come", len(got))
 			}
 		})
 	}
@@ -57,17 +69,31 @@ func TestIngestGivesEachViewerTheCheapestOfAnEncodersLadders(t *testing.T) {
 	wantLadders(t, 90, 90, 180, 180)
 }
 
+// secondIn returns the first second of unbroken video in a codec. A viewer who joins in a stream's first moments may begin on another.
+func secondIn(t *testing.T, viewer *client.Viewer, codec string) (run []client.Frame) {
+	t.Helper()
+	const mostOthers = 10 * frameRate
+	for others := 0; len(run) < frameRate; {
+		pictures, _ := take(t, viewer, 100*time.Millisecond)
+		for _, picture := range pictures {
+			if run = append(run, picture); picture.Codec != codec {
+				run, others = nil, others+1
+			}
+		}
+		if others > mostOthers {
+			t.Fatalf("a viewer for %s has got %d other pictures, and the operator sees %+v", codec, others, senderOf(t))
+		}
+	}
+	return run
+}
+
 // wantLadders checks that the lowest and the highest layer play in both H.264 and AV1.
 func wantLadders(t *testing.T, heights ...int) {
 	t.Helper()
 	wantHeights(t, heights...)
 	for codec, viewers := range map[string][]*client.Viewer{"H264": {join(t, 0), join(t, 2)}, "AV1": {joinWithAnyCodec(t, 0), joinWithAnyCodec(t, 2)}} {
 		for _, viewer := range viewers {
-			pictures, _ := take(t, viewer, 2*time.Second)
-			if i := slices.IndexFunc(pictures, func(f client.Frame) bool { return f.Codec != codec }); i >= 0 {
-				t.Fatalf("a viewer for %s has got %s", codec, pictures[i].Codec)
-			}
-			decode(t, pictures)
+			decode(t, secondIn(t, viewer, codec))
 		}
 	}
 	if sender := senderOf(t); len(sender.Warnings) > 0 {

@@ -80,7 +80,7 @@ func (l Ladder) has(codec feed.Codec) bool {
 }
 
 // encoder returns ffmpeg's options for a layer. The interval is zero unless the source is slides, whose rate ffmpeg has no time to learn.
-// Both encoders stay below the bitrate where that is good enough. journal/av1.md has the measurements.
+// Both encoders spend less than the bitrate on an easy picture. journal/av1.md has the measurements.
 func (r Rung) encoder(interval time.Duration) string {
 	if r.Codec == feed.AV1 {
 		options := fmt.Sprintf("-c:v libsvtav1 -preset 8 -b:v %dk -qmin 20 -svtav1-params lp=3:rc=2:pred-struct=1:rtc=1:scd=0"+
