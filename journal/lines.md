@@ -61,7 +61,7 @@ and scrolling in a browser that does not tell of its picture-in-picture.
 
 ## Measured
 
-One run each, on loopback, with groups of 2 s. The bytes are for Chromium and a ladder of 0.6, 2 and 6 Mbit/s with 128 kbit/s of audio.
+On loopback, with groups of 2 s. The bytes are from one run of Chromium, with a ladder of 0.6, 2 and 6 Mbit/s with 128 kbit/s of audio.
 
 | Case | Result |
 |---|---|
@@ -70,6 +70,6 @@ One run each, on loopback, with groups of 2 s. The bytes are for Chromium and a 
 | A hidden player | 0.13 Mbit/s, all of it audio |
 | From being seen again to the first new picture | 51 to 174 ms in Chromium, and 161 ms in Firefox |
 | A stream that starts later | Shown after 4.0 and 4.5 s, of which up to 4 s spread the audience. One offer and one request for the list in all. The other picture's longest gap was 64 ms |
-| The edge is killed after a line was added | A gap of 0.43 s |
+| The edge is killed after a line was added | A gap of 0.37 to 0.47 s. It was up to 2.5 s on the added line when a browser had begun to send that stream a few seconds before, for a reason that is not known |
 
 A pause also survives a drain and a death without migration. The picture was then back after 66 and 88 ms.

@@ -47,6 +47,7 @@ test('the player takes the layer of its size, and only audio while it is hidden'
   await cluster.send([{ stream: 'game', audio: '32kbit' }]);
   const call = await openSite(t, 'chromium', cluster.door);
   await join(call, ['game'], { token: cluster.token });
+  const lists = await call('fetched', '/streams/');
   const shows = (/** @type {number} */ height) => until(`${height} lines`, async () => (await call('status')).heights[0] === height);
   await shows(270);
   await call('restyle', 'width: 160px');
@@ -70,17 +71,18 @@ test('the player takes the layer of its size, and only audio while it is hidden'
 
   await call('hide');
   await paused(call);
-  assert.equal((await call('fetched', '/streams/')).length, 1);
+  assert.deepEqual(await call('fetched', '/streams/'), lists, 'a playing page asked for the list');
 });
 
 for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
-  test(`${browser} adds, drops and pauses streams with one offer and one list`, async (t) => {
+  test(`${browser} adds, drops and pauses streams with one offer, and asks for no list while it plays`, async (t) => {
     const cluster = await Cluster.start(t);
     const sender = await openSite(t, 'chromium', cluster.door);
     await sender('publishNumbers', 'game', cluster.publishToken);
     await cluster.live('game');
     const call = await openSite(t, browser, cluster.door);
     await join(call, ['game'], { token: cluster.token });
+    const lists = await call('fetched', '/streams/');
 
     const addedAt = Date.now();
     await sender('publishNumbers', 'cam1', cluster.publishToken);
@@ -98,6 +100,7 @@ for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
     await paused(call);
     await call('setStreams', ['game']);
     await moving(call, ['game'], 10);
-    assert.deepEqual([(await call('status')).offers, (await call('fetched', '/streams/')).length], [1, 1]);
+    assert.equal((await call('status')).offers, 1);
+    assert.deepEqual(await call('fetched', '/streams/'), lists, 'a playing page asked for the list');
   });
 }
