@@ -26,6 +26,8 @@ Five edges, 108 seated viewers and a round trip of 37 ms. The fault lasts 28 s. 
 
 The gap of 2.9 s is not the verdict, which takes about 1.5 s. The viewers ask for a keyframe, the edge loses it, and the sender can be asked again only after 2 s.
 
+With those changes, the longest gaps were 2.1, 2.4, 1.1 and 0.7 s, in one run each on a crowded machine. Other values passed too: 1,000 bytes with a keyframe each second, 3.2 Mbit/s behind a queue of 200 ms (2.9 s), 20% loss (1.9 s), and stops of 0.75 s after each 1.5 s.
+
 ## What the simulation then showed
 
 | Seen | Change |
@@ -34,6 +36,7 @@ The gap of 2.9 s is not the verdict, which takes about 1.5 s. The viewers ask fo
 | Gaps of 3.2 s, behind a keyframe that was requested 1.1 s after the fault and lost | From the first alarm, at about 0.5 s, the edge requests none, and leaves the next one to the heir where frames are missing anyway |
 | At 14% loss, stock clients took 5 to 7 s to leave. Pacts kept failing, and a backup then rests for 1.25 s | A hand-over needs no pact, so an edge in a hurry uses a resting backup |
 | Stock sessions were lost for good at a lossy edge. A pact's first renewal arrived, the one with its leases did not, and the backup won a pact in which it had nothing to take over | A backup claims no pact that holds no session. It can still happen to a session that enters a pact which holds others |
+| A lossy edge's claim took over 1 s to reach its arbiters, so it took them for gone and ended its stock sessions | It waits 3.2 s if the viewer has been losing packets |
 | One pause of 0.6 s on a busy path got the edge degraded, through the burst after it | The first stall excuses the next 3.6 s. A second does not |
 | Where no packet of media is small enough, a client hears only heartbeats, and takes that for a silent sender | The edge ends such a session, by the rule that a door would apply to its request |
 

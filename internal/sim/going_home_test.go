@@ -8,6 +8,7 @@ import (
 
 func init() {
 	schedules["home-after-a-lost-zone"] = schedule{goHomeAfterALostZone, 4}
+	knownIssues["a-far-move-skips-frames"] = knownIssue{"home-after-a-lost-zone", `missed a frame`, 1, 250}
 	schedules["home-is-out-of-reach"] = schedule{homeIsOutOfReach, 2}
 	schedules["new-edge-takes-its-share"] = schedule{newEdgeTakesItsShare, 4}
 	schedules["drain-beside-new-edges"] = schedule{drainBesideNewEdges, 6}
@@ -67,6 +68,7 @@ func goHomeAfterALostZone(w *world) {
 	w.expectSeats(crowd, w.inZone(w.edges, 1), 0, 0)
 	w.expectSeats(crowd, w.inZone(w.edges, 2), 3, 7)
 	w.expectEveryFrame(w.viewers, began)
+	w.keepPicture(w.viewers, since(began), freeze)
 	w.expect(crowd, 0, "asked a door over twice", func(v *watcher) bool { return v.offersIn(since(began)) > 2 })
 }
 

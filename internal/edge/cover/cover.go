@@ -30,6 +30,8 @@ const (
 	LeaseWait = 20 * time.Millisecond
 	// After longestLeaseWait and the round trips to the arbiters, a viewer is told to ask again. A browser's next check may be 2.5 s away, and a failover may take 5 s.
 	longestLeaseWait = time.Second
+	// If packets are being lost, the calls to the arbiters may only be slow. This outlasts four of TCP's repeats.
+	lossyLeaseWait = 3200 * time.Millisecond
 	// One that an interim edge may be serving is still heard here, and a refusal could end its session. It waits for the arbiters' verdict
 	// until shortly before the edge gives the pact up.
 	longestVerdictWait = 20 * time.Second
@@ -238,8 +240,11 @@ func (c *Cover) waitsInVain(now mono.Time) bool {
 	if !c.sender.FedWithin(now, source.StarvedAfter) || c.conn.Late() > lease.Term { // what a paused process hears on waking is old
 		c.ownedAt = now
 	}
-	waited := c.conn.Heard().Sub(c.ownedAt)
-	return waited > longestVerdictWait || waited > longestLeaseWait+c.backups.VerdictTime() && !c.backups.MayGoBelow()
+	waited, patience := c.conn.Heard().Sub(c.ownedAt), longestLeaseWait
+	if c.sender.LosesPackets(now) {
+		patience = lossyLeaseWait
+	}
+	return waited > longestVerdictWait || waited > patience+c.backups.VerdictTime() && !c.backups.MayGoBelow()
 }
 
 // Dismiss tells the backups that the session is ending, which cannot be undone.

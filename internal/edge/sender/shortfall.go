@@ -51,7 +51,7 @@ func (tx *Sender) GetsOnlyHeartbeats(now mono.Time) bool {
 
 // asksAfterLoss reports whether the viewer has lately lost packets, and been left without a picture.
 func (tx *Sender) asksAfterLoss(now mono.Time) bool {
-	return now < mono.Time(tx.health.brokenTill.Load()) && tx.link.Loss(now) > 0
+	return now < mono.Time(tx.health.brokenTill.Load()) && tx.LosesPackets(now)
 }
 
 // LacksFrames reports whether the viewer has probably missed video that no repair will bring, and so needs a keyframe.
@@ -76,3 +76,6 @@ func (tx *Sender) NoteDeparture(now mono.Time, departed *outlier.Departed) {
 		departed.Add(now, &h.shortfall, outlier.Look{Loss: loss, Reported: reported})
 	}
 }
+
+// LosesPackets reports whether any has lately been lost on the way to the viewer.
+func (tx *Sender) LosesPackets(now mono.Time) bool { return tx.link.Loss(now) > 0 }
