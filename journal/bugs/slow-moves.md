@@ -14,20 +14,6 @@ A viewer who has lost a frame for good is in the same place as the first mover.
 
 **Test.** `TestAMoverHasAPictureInTime` has both, and is expected to fail.
 
-## A distant newcomer whose edge fails in the handshake
-
-`faults/slowest-failovers` breaks P4 for this reason alone: for 1 of 6,836 viewers in one run, and 7 of 11,961 in another. All had a round trip of 180 ms, and were admitted 0.15 to 0.5 s before their edge was paused or cut.
-
-| Step | Time |
-|---|---|
-| The offer, and the checks that the edge still answered | 0.4 to 0.7 s |
-| The silence that a browser's session must bear | 1.5 s |
-| The same door is asked first, and is probably the failed node | 0.45 s |
-| A new connection, a preflight and the offer at another door | 0.55 s |
-| The handshake and the first frame | 0.65 s |
-
-Asking another door first would leave 3.0 to 3.3 s, and cost 0.36 s where the first door is alive. The cure is to seek the next session during the silence, in the player and the Go client alike. That is not built.
-
 ## A lost first packet with the keyframe 2 s away
 
 The wait for the keyframe can leave the start 0.75 s. Three changes to `edge/opening.go` were tried on 20,000 starts, at 2% loss in bursts of four and a round trip of 40 ms:

@@ -28,3 +28,19 @@ test('closing ends an offer or an answer that the browser never finishes, and is
   const outcomes = [...steps, connection.start()].map((step) => Promise.race([step.catch((refusal) => refusal.passing), setImmediate('pending')]));
   assert.deepEqual(await Promise.all(outcomes), [true, true, true]);
 });
+
+test('a far edge that leaves a check unanswered in the handshake is doubted sooner, by the time that an offer takes', async () => {
+  /** @param {number} currentRoundTripTime s @param {number} requestsSent */
+  const lostAt = async (currentRoundTripTime, requestsSent) => {
+    const pair = { type: 'candidate-pair', requestsSent, responsesReceived: 1, currentRoundTripTime };
+    Object.assign(globalThis, { RTCPeerConnection: class extends SilentPeer {
+      getStats = async () => new Map([['pair', pair]]);
+      getReceivers = () => [];
+    } });
+    const connection = new Connection(new Doors('http://door.invalid'));
+    let now = 0;
+    for (await connection.sample(now); !connection.lost; await connection.sample(now)) now += 100;
+    return now;
+  };
+  assert.deepEqual([await lostAt(0.01, 2), await lostAt(0.18, 2), await lostAt(0.18, 1)], [1500, 1000, 2000]);
+});

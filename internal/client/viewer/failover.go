@@ -31,6 +31,8 @@ const (
 	longestTrips = 1250 * time.Millisecond
 	// browserSilence is connectSilence after an answer for a browser, whose checks are then over a second apart: one has gone unanswered.
 	browserSilence = 1500 * time.Millisecond
+	// checkOverdue is the part of that which follows the moment when the answer to its next check is due.
+	checkOverdue = 250 * time.Millisecond
 	// handshakeLimit gives up a server that answers checks and never finishes the handshake.
 	handshakeLimit = 5 * time.Second
 	// stockHandshakeLimit is when Chromium gives up an edge that answers nothing.
@@ -171,7 +173,7 @@ func (v *Viewer) moveAt() mono.Time {
 	if v.current == nil {
 		return 0
 	}
-	return min(v.current.deadline(), v.current.handOverAt)
+	return min(v.current.deadline().Add(-v.current.searchLead()), v.current.handOverAt)
 }
 
 // reap drops a session that has failed. A silent one stays while it is the only
@@ -180,16 +182,25 @@ func (v *Viewer) reap(now mono.Time, s *session) {
 	switch {
 	case s == nil || s.failure == nil && now < s.deadline():
 	case !s.connected:
-		v.drop(s)
-		v.stumbles++
-		v.doors = v.doors.Prefer(s.door) // it answered a moment ago, which is more than is known of the others
-		if s.failure == nil {
-			v.policy.Granted(0) // the wait was rest enough
-		}
-		v.setback(now, cmp.Or(s.failure, errNoConnection), v.stumbles >= maxStumbles)
+		v.stumble(now, s)
 	case s.failure != nil || v.successor != nil && v.successor.tentative == nil:
 		v.drop(s)
 	}
+}
+
+// stumble gives up a session that never connected.
+func (v *Viewer) stumble(now mono.Time, s *session) {
+	v.drop(s)
+	v.stumbles++
+	if !v.policy.Searching() {
+		if _, answered := s.peer.Path(); !answered { // otherwise its edge has just fallen silent, and its door may be the same node
+			v.doors = v.doors.Prefer(s.door) // it answered a moment ago, which is more than is known of the others
+		}
+		if s.failure == nil {
+			v.policy.Granted(0) // the wait was rest enough
+		}
+	}
+	v.setback(now, cmp.Or(s.failure, errNoConnection), v.stumbles >= maxStumbles)
 }
 
 // admit takes up a granted session, unless the old one has come back to life.
@@ -198,6 +209,12 @@ func (v *Viewer) admit(now mono.Time, asked offered, grant *dial.Grant) {
 		v.stay()
 		v.driver.Leave(grant.Location)
 		return
+	}
+	if v.current != nil && !v.current.connected {
+		if v.stumble(now, v.current); v.closed {
+			v.driver.Leave(grant.Location)
+			return
+		}
 	}
 	v.policy.Granted(now)
 	if v.current != nil && v.current.failure != nil {
@@ -322,6 +339,16 @@ func (s *session) deadline() mono.Time {
 		// Answered checks do not count: an edge that has lost its feed goes on answering them.
 		return max(s.played, s.beaten).Add(s.watchdog.Silence())
 	}
+}
+
+// searchLead returns how long before its deadline the next session is sought, if a browser's handshake has fallen silent.
+// That is what an offer takes at a door that is new to the viewer, so the answer comes as this session is given up.
+// The offer never leaves before the next check, so an edge that is alive answers first, and keeps the viewer.
+func (s *session) searchLead() time.Duration {
+	if _, answered := s.peer.Path(); s.connected || !answered || !s.viewer.config.Options.Browser || s.viewer.config.Stock {
+		return 0
+	}
+	return min(answerTrips*s.peer.RTT(), checkOverdue+s.peer.RTT())
 }
 
 // firstSilence returns how long the edge has for its very first answer. The time for which the door

@@ -67,3 +67,25 @@ func TestAHandshakeThatWaitsItsTurnSendsNoCopies(t *testing.T) {
 		within(t, "frames", len(w.frames), 1, w.live()+1)
 	})
 }
+
+// The edge's own door gave the answer, and is gone with it.
+func TestABrowserSeeksAnotherEdgeWhileItsHandshakeIsSilent(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.viewer.config.Options.Browser = true
+		w.door = func(string) (*dial.Grant, error) {
+			grant := w.grant()
+			if len(w.edges) == 1 {
+				grant.Doors, w.edges[0].up = []string{"http://b", "http://c"}, burstOf(1000, 1)
+			}
+			return grant, nil
+		}
+		w.run(3 * time.Second)
+		const due = 4*oneWay + browserSilence - answerTrips*2*oneWay
+		within(t, "the second request", w.requests[1].at.Sub(w.requests[0].at), due-5*time.Millisecond, due+5*time.Millisecond)
+		if first, second := w.requests[0].Host, w.requests[1].Host; first == second {
+			t.Errorf("it asked %s again", first)
+		}
+		within(t, "requests", len(w.requests), 2, 2)
+		within(t, "frames", len(w.frames), 1, w.live()+1)
+	})
+}

@@ -11,6 +11,8 @@ export class Pulse {
   answered = false;
   /** Whether one of them has not been. Firefox does not say. */
   unanswered = false;
+  /** The round trip of its checks, or 0 if the browser does not say. */
+  roundTripMs = 0;
   /** The ID of the candidate pair that brought the latest packets. */
   source = '';
   #count = 0;
@@ -50,6 +52,7 @@ export class Pulse {
       if (entry.type === 'inbound-rtp' && entry.kind === 'video') videoPackets += entry.packetsReceived ?? 0;
       if (entry.type !== 'candidate-pair') continue;
       this.#followSource(entry.id, entry.bytesReceived ?? 0);
+      if (entry.currentRoundTripTime) this.roundTripMs = 1000 * entry.currentRoundTripTime;
       answers += entry.responsesReceived ?? 0;
       this.answered ||= answers > 0 || entry.state === 'succeeded';
       this.unanswered ||= entry.responsesReceived > 0 && entry.requestsSent > entry.responsesReceived;
