@@ -52,6 +52,9 @@ If over 32 uncontested streams stop at once, origins hear of some up to a second
 | 99.53% | 357 ms | **4** | **788 ms** |
 | 99.68% | 358 ms | **4** | **358 ms** |
 
+Six more runs, at e9c79ef1 and 5b8c1f1c, broke no promise and were 99.6 to 99.7% clean. All had a `stream_reach` of 4, and four were void, since the senders lagged by 377 to 602 ms.
+Putting off the lab's collections did not help that: the median was 377 ms before and 402 ms after. The senders' record does not say when they lagged.
+
 **Open.** The fourth edge of a stream was not traced. A door passes over a home edge that is slow to admit, which is the likeliest cause. Those runs had no deliberate saturation, so they do not show a recovery at full size.
 One run beside other work got 5 to 13 of the 32 cores, and had no video.
 A viewer who keeps asking costs an edge about twice what one who watches a thin stream does. So a machine with no cores to spare can still stay saturated.
