@@ -1,7 +1,7 @@
 # A stream with AV1 alone fails beside edges of 0.7.1
 
 State: fixed
-Found by: a model tester, by reading 1483a7da, and then on real processes
+Found by: a model tester, by reading 1483a7da. Real processes showed the refusal and the ended sessions. The crash needs a request within a very short time, and one drain of 40 viewers at 15% loss did not show it
 
 | Fault | Cause | Fix |
 |---|---|---|
