@@ -17,10 +17,10 @@ import (
 const takeoverBurst = 8
 
 // reclaim is owner.Config.Reclaim.
-func (s *Service) reclaim(d *Description, last message.Lease) {
-	c := &standby.Reclaim{Description: d, Last: last, StoppedAt: mono.Now()}
+func (s *Service) reclaim(d *Description, last message.Lease, stoppedAt mono.Time) {
+	c := &standby.Reclaim{Description: d, Last: last, StoppedAt: stoppedAt, WonAt: mono.Now()}
 	go func() {
-		for mono.Now().Sub(c.StoppedAt) < budget.TransferLimit {
+		for mono.Now().Sub(c.WonAt) < budget.TransferLimit {
 			time.Sleep(budget.RoomRetry)
 			s.loop.Lock()
 			s.loop.RunTasks()

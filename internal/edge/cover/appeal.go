@@ -22,10 +22,11 @@ const (
 
 // appeal is the rest of its state, which no ordinary tick touches.
 type appeal struct {
-	dueAt    mono.Time // when it may begin, or has begun
-	sentAt   mono.Time // its latest sender report
-	late     bool      // this edge has taken the session over so late that its last owner may have won one
-	takeOver func()    // set once it has been won
+	stoppedAt mono.Time // its first tick without media
+	dueAt     mono.Time // when it may begin, or has begun
+	sentAt    mono.Time // its latest sender report
+	late      bool      // this edge has taken the session over so late that its last owner may have won one
+	takeOver  func()    // set once it has been won
 }
 
 // witnessed reports whether the session's next leases are to allow an appeal.
@@ -76,6 +77,7 @@ func (c *Cover) appeals(now mono.Time, right backup.Right) bool {
 		return false
 	}
 	if c.stage == unopposed {
+		a.stoppedAt = now
 		c.stage, a.dueAt = yielding, now.Add(max(budget.AppealAfter, budget.StallPatience+c.backups.VerdictTime()+budget.NominationTime))
 	}
 	if c.stage == yielding {
@@ -91,7 +93,7 @@ func (c *Cover) appeals(now mono.Time, right backup.Right) bool {
 			a.sentAt = now
 			c.sender.Appeal(now, c.conn)
 		}
-	} else if takeOver, ok := c.backups.Reclaim(now, c.conn, c); ok {
+	} else if takeOver, ok := c.backups.Reclaim(now, a.stoppedAt, c.conn, c); ok {
 		a.takeOver = takeOver
 		c.session.Abandoned(audience.Migrated)
 		c.conn.Abandon()

@@ -60,7 +60,8 @@ func (c *Cover) MayAppeal(now mono.Time) (may bool) {
 
 // Reclaim takes the session out of the pacts that the viewer's word does not settle, and reports whether that is done.
 // The caller must then abandon the session, and call the function once it has closed. This edge then takes it over anew.
-func (c *Cover) Reclaim(now mono.Time, conn Conn, session Session) (takeOver func(), ok bool) {
+// It has sent no media since stoppedAt, and the viewer has had none from the backup, so it may begin at any later keyframe.
+func (c *Cover) Reclaim(now, stoppedAt mono.Time, conn Conn, session Session) (takeOver func(), ok bool) {
 	l, owned := c.leases, c.owned()
 	l.appealed = true
 	if c.upkeep(now, conn, session); slices.ContainsFunc(l.bonds[:], func(b *bond) bool { return b != nil && !b.witnessed() }) {
@@ -74,7 +75,7 @@ func (c *Cover) Reclaim(now mono.Time, conn Conn, session Session) (takeOver fun
 	limit := lease.Probation(lease.Past(l.packets.Ask(conn.Counts().Packets).Limit))
 	packed, err := message.Pack(&state)
 	last := message.Lease{Limit: limit, Lineup: &lineup, Path: conn.Path(), Secrets: state.Secrets, State: packed}
-	return func() { l.owner.config.Reclaim(owned.description, last) }, err == nil
+	return func() { l.owner.config.Reclaim(owned.description, last, stoppedAt) }, err == nil
 }
 
 // DropAppeal has a session that this edge may serve again go on as before.

@@ -25,7 +25,7 @@ type Config struct {
 	Context context.Context // ends when the node stops
 	Log     *slog.Logger
 	// Reclaim has this edge take a session over from its own last lease. It must not wait.
-	Reclaim func(*message.Description, message.Lease)
+	Reclaim func(*message.Description, message.Lease, mono.Time)
 }
 
 // Owner is an edge's part as the one that serves sessions. Its methods are called under the loop's lock, unless they say otherwise.

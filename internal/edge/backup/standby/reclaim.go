@@ -10,7 +10,8 @@ import (
 type Reclaim struct {
 	Description *message.Description
 	Last        message.Lease
-	StoppedAt   mono.Time
+	StoppedAt   mono.Time // from when the edge has sent no media
+	WonAt       mono.Time
 
 	replica *replica // nil until the session has left the edge
 }
@@ -29,6 +30,6 @@ func (b *Backup) Reclaim(c *Reclaim) *Takeover {
 	}
 	r.note(&c.Last)
 	t := b.takeover(r, c.StoppedAt, false)
-	t.migration.Appealed = true
+	t.migration.Appealed, t.migration.Postponed = true, c.WonAt.Sub(c.StoppedAt)
 	return t
 }

@@ -30,7 +30,7 @@ type Migration struct {
 	Sealed       uint64         // the count of packets to go on from
 	StoppedAt    mono.Time      // from when the last owner sends nothing
 	StatedAt     mono.Time      // when the State came
-	Postponed    time.Duration  // for how long after StoppedAt it has waited for a sender
+	Postponed    time.Duration  // for how long after StoppedAt it has waited for a sender or an appeal
 	HandedOver   bool           // the State is where the last owner stopped, and not some seconds before
 	Appealed     bool           // this edge is the last owner, and its viewer has backed it against a backup
 	OnProbation  bool           // the last owner may yet appeal to the viewer
