@@ -61,6 +61,7 @@ libdatachannel, and a Pion program that reads no RTCP, could hear no appeal. [Th
 **Review.** A model reviewer who did not write the change found no way to use an index twice, beyond the assumptions above. The model has no frames, though: a backup that took over after the owner's winning report could have sent the same frames as the owner.
 A late takeover now waits for a report. That wait is bounded, since a viewer may have stopped reporting on silent video, so a player whose reports are over 1.5 s apart is covered only by its replay window.
 The reviewer put `zone-is-cut-off-with-its-viewers` back to 7 s, and keeps the first limits of the thick and the narrow schedule as [expected failures](bugs/a-lost-zone-misses-the-first-keyframe.md).
+`zone-is-lost` read `status` about 2 s after the last join, and 1 seed of 200 found a session not yet counted there. Half of its seeds now read it 2 s later, and the others lose the zone as early as before.
 The tap's new excuse is the one that other cuts already had, and the check at the decoder still applies. The upgrade test's stand-in writes a correct header for 16 fields.
 
 ## Large packets

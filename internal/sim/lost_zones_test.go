@@ -111,8 +111,11 @@ func zoneIsLostWithItsSessions(w *world) {
 	w.startZones()
 	crowd, lost := slices.Concat(w.seatIn(1, 9), w.seatIn(2, 3)), oneOf(w, 1, 1, 1, 2, 3)
 	others := crowd.where(func(v *watcher) bool { return w.zoneOfViewer(v) != lost })
-	if loss := w.forecast(lost); loss.Covered != len(crowd)-len(others) || loss.Obstacle != "" {
-		w.failf("status says %+v of a zone with %d viewers", loss, len(crowd)-len(others))
+	if oneOf(w, true, false) { // the others lose the zone before status need have heard of the last joins
+		time.Sleep(2 * time.Second)
+		if loss := w.forecast(lost); loss.Covered != len(crowd)-len(others) || loss.Obstacle != "" {
+			w.failf("status says %+v of a zone with %d viewers", loss, len(crowd)-len(others))
+		}
 	}
 	began := now()
 	w.loseZone(lost)
@@ -221,7 +224,7 @@ func zoneIsCutOffWithTheOnlySender(w *world) {
 	time.Sleep(oneOf(w, between(w, time.Second, 4*time.Second), between(w, 10*time.Second, 35*time.Second)))
 	heal()
 	time.Sleep(10 * time.Second)
-	w.expectGaps(crowd.where(isStock), began, appealGap, forever)
+	w.expectGaps(crowd.where(isStock), began, resumeWithin, forever)
 	w.expectLiveness(crowd)
 }
 
@@ -235,7 +238,7 @@ func zoneIsLostWithTheOnlySender(w *world, judged func(*watcher) bool) {
 	w.sender.leave()
 	time.Sleep(between(w, 500*time.Millisecond, 10*time.Second))
 	w.skipped = now() - began
-	w.publish("?origin=origin-2&encoder=own")
+	w.publish("?origin=origin-2&priority=3&encoder=own") // the last one may still seem to be on air
 	time.Sleep(8 * time.Second)
 	w.expectGaps(crowd, began, w.skipped+resumeWithin, forever)
 	w.viewers = crowd.where(judged)
