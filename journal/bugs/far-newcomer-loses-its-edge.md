@@ -24,7 +24,9 @@ An edge that is alive then answers before any door can, and the search is called
 
 **After it,** the second run's seed broke no promise.
 
-**Not reproduced.** Earlier runs had viewers who were admitted elsewhere, got no video for 3 s, and asked again. Six runs showed none, with side streams down to 0.5 frames a second, origins that had just failed, and once with `no_migration`.
+Two later runs were void, and had such viewers at up to 3.3 s: see [the next record](moved-again-before-a-slow-keyframe.md).
+
+**Not reproduced at first.** Earlier runs had viewers who were admitted elsewhere, got no video for 3 s, and asked again. Six runs showed none, with side streams down to 0.5 frames a second, origins that had just failed, and once with `no_migration`.
 The lab held at most 8,005 open files for 3,500 viewers at once, and that did not grow as 11,961 came and went.
 
 **Tests.** `TestABrowserSeeksAnotherEdgeWhileItsHandshakeIsSilent` in `client/viewer`, and `connection.test.js`.
