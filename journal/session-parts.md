@@ -52,3 +52,5 @@ The jump's test is as strict. Two tests check a little less than before: the pau
 | e7610a09 | Void, failed, passed | 66, **106**, 71 | 1,148, 1,085, 1,074 | 135, 240, 91 |
 
 The void run's audience lagged by 563 ms. The failed one missed only the delay, and had the most stolen time. But the new code served fewer viewers for each core in all three pairs, by 2 to 8%, so it may cost a little more.
+
+Four more pairs, of 1483a7da and 61bcaf98, did not bear that out. All eight runs passed. The release served 1,410, 1,247, 1,324 and 1,309 viewers for each core used, and the new code 1,283, 1,383, 1,397 and 1,682, with a delay p99 of 57 to 60 ms.
