@@ -54,3 +54,6 @@ The jump's test is as strict. Two tests check a little less than before: the pau
 The void run's audience lagged by 563 ms. The failed one missed only the delay, and had the most stolen time. But the new code served fewer viewers for each core in all three pairs, by 2 to 8%, so it may cost a little more.
 
 Four more pairs, of 1483a7da and 61bcaf98, did not bear that out. All eight runs passed. The release served 1,410, 1,247, 1,324 and 1,309 viewers for each core used, and the new code 1,283, 1,383, 1,397 and 1,682, with a delay p99 of 57 to 60 ms.
+
+With the work on links, zones, codecs and lines (c9f3a94c), three pairs all passed. The release served 1,369, 1,344 and 1,332 viewers for each core used, and the new code 1,238, 1,283 and 1,330, which is 5% fewer by the medians. The delay's p99 was 57 to 67 ms against 57 to 60.
+In two of the new code's runs one viewer of 3,000 froze, and in none of the release's. Which change costs that is not traced.
