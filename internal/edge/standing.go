@@ -114,6 +114,9 @@ func (e *Edge) reviewStanding(now mono.Time) {
 			v.session.Do(v.endIfUnreached)
 		}
 	}
+	if e.control.unsampledMovers.Load() > 0 || !e.FedWithin(now, outlier.Stall) {
+		s.mover.Rest(now)
+	}
 	if s.leaving = 0; !e.draining.Load() {
 		e.moveSome(now, s.mover.Step(now, self, movable, edges, e.manyStreams != nil && e.manyStreams()))
 	}
@@ -176,7 +179,7 @@ func (v *viewer) mayBeMoved(now mono.Time) bool {
 
 // moveOn has the viewer overlap its session with a new one, unless that could cost it anything. A door knows such a move by its video.
 func (v *viewer) moveOn(now mono.Time) {
-	if v.departure.stage == staying && v.sender.SendsVideo(now) && v.cover.CanAskAgain(now) && !v.cover.HandOverPlanned() && !v.sender.LacksFrames(now) {
+	if v.departure.stage == staying && v.sender.PlaysSteadily(now) && v.cover.CanAskAgain(now) && !v.cover.HandOverPlanned() {
 		v.edge.standing.moved.Add(1)
 		v.departAnew(now)
 	}

@@ -1,6 +1,6 @@
 # A viewer is moved again before its slow side stream has resumed
 
-State: open
+State: partly fixed
 
 Found by: the lab's `faults/slowest-failovers` with `--viewers 3000`
 
@@ -11,6 +11,9 @@ Six earlier runs showed none. They were made before edges were judged against th
 
 **Cause.** It is not proven. The moves came from healthy edges, 10 to 40 a second. `moveOn` in `edge/standing.go` asks only that some line has video, and so can move a viewer whose other line still waits.
 The move at the moment of connecting was not traced.
+
+**Fix.** A viewer is now moved for balance only while all its pictures flow, and an edge moves nobody for 5 s after a session has migrated to it or its feed has stalled.
+The move at the moment of connecting is probably an overlap that had to start over, because the stream had changed its sender. **The scenario has not been run again,** so this stays open until it has.
 
 In the same runs, distant newcomers of the edge that was cut off took up to 3.3 s. Their second handshakes fell into the lab's lag, so that proves nothing.
 

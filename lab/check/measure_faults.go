@@ -84,13 +84,16 @@ func (t *trial) migratesAcrossCut(from string, s record.Session) bool {
 }
 
 // evensOut reports whether a move was a hand-over that evens out the load: the viewer
-// was kept below its layer, went to an edge with fewer viewers, and its picture stood no longer than in a drain.
+// was kept below its layer or had stayed for 20 s, went to an edge with fewer viewers, and its picture stood no longer than in a drain.
 func (t *trial) evensOut(v *record.Viewer, from string, s record.Session) bool {
-	const longestGap = record.Second / 2
+	const longestGap, leastStay = record.Second / 2, 20 * record.Second
+	stayed := !slices.ContainsFunc(v.Sessions, func(o record.Session) bool {
+		return o.Asked < s.Asked && o.Admitted != record.Never && s.Asked-o.Admitted < leastStay
+	})
 	keptLow := func(l record.Line) bool {
 		return slices.ContainsFunc(l.Settled[:min(l.Layer, record.MaxLayers)], func(frames int32) bool { return frames > 0 })
 	}
-	if s.Admitted == record.Never || !slices.ContainsFunc(v.Lines, keptLow) {
+	if s.Admitted == record.Never || !stayed && !slices.ContainsFunc(v.Lines, keptLow) {
 		return false
 	}
 	move := record.Span{From: s.Asked, To: s.Admitted + newsDelay}

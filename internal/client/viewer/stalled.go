@@ -6,6 +6,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/client/retry"
+	"spillway.example/spillway/internal/media"
 )
 
 // A viewer whose packets are being lost, and whose video has stalled, asks a door for another edge. Only the door can tell
@@ -39,10 +40,11 @@ func (l *losses) note(now mono.Time, number uint16) {
 
 // stalledAt returns when the session's video counts as stalled, unless a frame comes before. A silent sender loses no packets, and so stalls nothing.
 func (s *session) stalledAt() mono.Time {
-	progressed, lossy := mono.Time(0), false
+	progressed, lossy, frequent := mono.Time(0), false, false
 	for t := range s.pictures() {
 		if t.wanted() {
 			progressed, lossy = max(progressed, t.progressed), lossy || t.backlog.lossy
+			frequent = frequent || media.Position(t.step).Duration() < stalledAfter/4 // slides may rest while audio is lost
 		}
 	}
 	if progressed == 0 {
@@ -51,7 +53,7 @@ func (s *session) stalledAt() mono.Time {
 	if s.sourceAt > progressed { // it has migrated, and may have to wait for a keyframe
 		progressed = s.sourceAt.Add(stalledAfter)
 	}
-	if !s.connected || s.edge == "" || !lossy && s.losses.at < progressed.Add(stalledAfter/2) {
+	if !s.connected || s.edge == "" || !lossy && (!frequent || s.losses.at < progressed.Add(stalledAfter/2)) {
 		return mono.Never
 	}
 	return progressed.Add(stalledAfter)

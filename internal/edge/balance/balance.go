@@ -25,9 +25,13 @@ const (
 // Mover paces one edge's moves.
 type Mover struct {
 	steppedAt mono.Time
+	restUntil mono.Time
 	evening   bool               // some edge of the zone has lacked its share, and has yet to be filled
 	earned    map[string]float64 // the fraction of a move, by the viewers' home zone
 }
+
+// Rest puts all moves off for a while. During a failover the doors and the edges have more pressing joins to make.
+func (m *Mover) Rest(now mono.Time) { m.restUntil = now.Add(span) }
 
 // Step takes the number of viewers who could move, by their home zone, and returns how many of each should now.
 // Those whose home is the edge's own zone move to even the load out, unless the fleet packs audiences onto few edges.
@@ -42,7 +46,7 @@ func (m *Mover) Step(now mono.Time, self outlier.Edge, movable map[string]int, e
 		} else if !packs {
 			perSpan = m.surplus(self, edges)
 		}
-		if perSpan > 0 {
+		if perSpan > 0 && now >= m.restUntil {
 			whole, rest := math.Modf(m.earned[home] + perSpan*elapsed)
 			moves[home], earned[home] = min(int(whole), count), rest
 		}

@@ -6,6 +6,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/liveness"
 	"spillway.example/spillway/internal/edge/outlier"
+	"spillway.example/spillway/internal/edge/source"
 )
 
 // This file tells an outlier.Meter how the main picture reaches the viewer.
@@ -79,3 +80,18 @@ func (tx *Sender) NoteDeparture(now mono.Time, departed *outlier.Departed) {
 
 // LosesPackets reports whether any has lately been lost on the way to the viewer.
 func (tx *Sender) LosesPackets(now mono.Time) bool { return tx.link.Loss(now) > 0 }
+
+// PlaysSteadily reports whether every picture that has a sender is flowing, and none has lately lost its sender.
+// A move at any other time could cost a line its keyframe, or have to start over in another publication.
+func (tx *Sender) PlaysSteadily(now mono.Time) bool {
+	for i := range tx.streams {
+		switch s, p := &tx.streams[i], tx.streams[i].frames.Publication(); {
+		case s.paused || s.soundOnly():
+		case p == nil && s.served != 0 && now.Sub(s.served) < source.OffAirAfter+picturePause:
+			return false
+		case p != nil && (!s.frames.OnTarget() || now.Sub(s.served) >= picturePause):
+			return false
+		}
+	}
+	return tx.SendsVideo(now) && !tx.LacksFrames(now)
+}
