@@ -51,7 +51,7 @@ async function watchThroughHoles(t, cluster, call) {
   await call('divertMedia', port);
   await join(call, ['game'], { token: cluster.token });
   await moving(call, ['game'], 45);
-  const keyframeRequests = async () => (await call('status')).video[0].pliCount;
+  const keyframeRequests = async () => (await until('statistics of the video', async () => (await call('status')).video[0])).pliCount;
   let parity = 1;
   return async (/** @type {(place: number) => boolean} */ takes) => {
     for (let tried = 0; tried < MOST_FRAMES_TRIED; tried++, parity ^= 1) {
