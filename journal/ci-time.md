@@ -40,3 +40,5 @@ The linters, the other platforms and the simulations run side by side, which hid
 A first version ran each step as a background job. Bash has such a job ignore SIGINT, and its children would have inherited that, so the steps run in a subshell.
 
 **Review.** A model reviewer who did not write the change compared the form of `.ci/run` that reports every failed step with that of 1483a7da. It runs the same commands with the same settings, and a failure in a step, a function or a pipeline fails the script.
+
+**Review.** A model reviewer who did not write the change read the two lanes of `.ci/run`. They run the same steps, and a failure in either fails the script. The browsers' lane has its own process group, so Ctrl-C does not reach it.

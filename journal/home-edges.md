@@ -53,3 +53,5 @@ An audience that fits one edge must reach three at most. There are hundreds of d
 - Sizes are of the whole fleet, and groups are for each zone. An audience that is shared evenly by three zones is on three times the edges that it needs, once it is over 1.4 edges.
 - An edge that directly follows another of its machine on the ring is home to about a third as many audiences.
 - A viewer is not moved when its audience's homes change, so a failed edge's substitute keeps the stream until its sessions end.
+
+**Review.** A model reviewer who did not write the change read `evensOut` in the lab's judge. It is looser than before: any viewer who has stayed for 20 s may be handed to an edge with fewer viewers. The gap must still be within 0.5 s. That change came without a test in `lab/check`.

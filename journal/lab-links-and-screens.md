@@ -38,3 +38,5 @@ It does send feedback, checks and offers late, which the server cannot tell from
 Two edges shared one core under 2,600 viewers of the mix, and the lab had three cores, of which it used 1.6. It lagged by 457 ms in one run and 220 ms in the next, both at 48 s.
 A trace of the second showed a collection of 249 ms at that moment. `run` had set memory aside only for the joins, although refused viewers go on making offers.
 It now sets aside 8 kB a second for each viewer too, for up to 90 s, and waits until the kernel has backed that. The same run then had no collection, and lagged by 79 ms.
+
+**Review.** A model reviewer who did not write the change read the judge's changes. A paused line's audio, the layer that `height` spares and an unstated shaper's load keep the limits that applied before, and change nothing for other viewers or links. Two gaps remain. Video on a paused line breaks no promise, and shows only in `bytes_of_full`. A waiting viewer's time before its first offer is judged only in a scenario that sets `kickoff_wait_max`, as `kickoff` does.

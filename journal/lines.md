@@ -73,3 +73,6 @@ On loopback, with groups of 2 s. The bytes are from one run of Chromium, with a 
 | The edge is killed after a line was added | A gap of 0.37 to 0.47 s. It was up to 2.5 s on the added line when a browser had begun to send that stream a few seconds before, for a reason that is not known |
 
 A pause also survives a drain and a death without migration. The picture was then back after 66 and 88 ms.
+
+**Review.** A model reviewer who did not write the change read the altered browser tests. `recovery` and `failover` keep their assertions, but now cover an older edge's answer and `adaptive: false`. `tokens` must close the session itself before the page says that the link has expired.
+On four busy cores, 3 of 10 first joins in a new Firefox made a second offer before any stream was added. The cause was not traced. `lines.test.js` counts offers from before the join, and would fail on that.

@@ -210,6 +210,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"is no holder's name":        {good, "token --broadcast cup --holder ann,bob"},
 		"--revoked-file":             {good, "node --revoked-file /nowhere"},
 		"not a plain file":           {"", "up --state ."},
+		"from a minute":              {"", "revoke bob --for 30s --revoked-file /nowhere"},
 		"at least one origin":        {"", "up --origins 0"},
 		"seats cannot be negative":   {"", "up --seats=-1"},
 	} {

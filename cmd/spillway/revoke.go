@@ -32,7 +32,7 @@ func (c *revokeCommand) Run(ctx context.Context, log *slog.Logger) error {
 		return fmt.Errorf("nothing was revoked: %w", err)
 	case c.List == (len(revocations) > 0):
 		return errors.New("give either whom to revoke, or --list")
-	case c.For != nil && (*c.For < time.Second || c.For.Seconds() > math.MaxUint32):
+	case c.For != nil && (*c.For < time.Minute || c.For.Seconds() > math.MaxUint32):
 		return errors.New("--for must be from a minute to 136 years")
 	case c.RevokedFile != "" && c.For != nil:
 		return errors.New("--for is for the admin API; a line of a --revoked-file holds until it is removed")

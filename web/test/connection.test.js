@@ -43,4 +43,5 @@ test('a far edge that leaves a check unanswered in the handshake is doubted soon
     return now;
   };
   assert.deepEqual([await lostAt(0.01, 2), await lostAt(0.18, 2), await lostAt(0.18, 1)], [1500, 1000, 2000]);
+  assert.deepEqual([await lostAt(0.4, 2), await lostAt(0.64, 2)], [1200, 1500], 'a sound handshake on a very long path is given time to end');
 });

@@ -20,6 +20,8 @@ const ANSWER_MS = 1000;
 // An offer at a new door takes so many round trips. While a check is unanswered, the search begins that much sooner.
 // An edge that is alive answers before a door can, and that calls the search off.
 const OFFER_TRIPS = 3;
+// A sound handshake can take so many round trips after a check's answer, and the search is not brought forward into those.
+const HANDSHAKE_TRIPS = 3;
 // A long or lossy path may need more, so all double from the second failure in a row. No handshake may take longer than this.
 const LONGEST_HANDSHAKE_MS = 10_000;
 
@@ -211,7 +213,8 @@ export class Connection {
     if (this.ended || this.unheard) return true;
     if (this.heard) return this.#pulse.silentMs >= this.silenceMs;
     const { answered, unanswered, silentMs, ageMs, roundTripMs } = this.#pulse;
-    const handshakeMs = unanswered ? RECHECK_MS - OFFER_TRIPS * roundTripMs : HANDSHAKE_MS;
+    const soonerMs = Math.max(RECHECK_MS - OFFER_TRIPS * roundTripMs, HANDSHAKE_TRIPS * roundTripMs);
+    const handshakeMs = unanswered ? Math.min(soonerMs, RECHECK_MS) : HANDSHAKE_MS;
     return silentMs >= (answered ? handshakeMs : this.#answerMs) * 2 ** Math.max(this.#failedBefore - 1, 0) || ageMs >= LONGEST_HANDSHAKE_MS;
   }
 
