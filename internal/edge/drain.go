@@ -24,7 +24,8 @@ const (
 // Drain refuses newcomers, hands every viewer over to another edge, and returns when none is left.
 // However many they are, all are told within half the time that ctx leaves.
 func (e *Edge) Drain(ctx context.Context) error {
-	e.standing.drain.Store(balance.NewDrain(e.amongOthers()))
+	self, others := e.amongOthers()
+	e.standing.drain.Store(balance.NewDrain(self, others, e.manyStreams != nil && e.manyStreams()))
 	e.draining.Store(true)
 	began, gap := time.Now(), drainGap
 	if deadline, ok := ctx.Deadline(); ok {

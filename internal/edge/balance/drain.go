@@ -17,13 +17,13 @@ type Drain struct {
 	welcome bool               // some edge of the zone does
 }
 
-// NewDrain takes the loads as the drain begins.
-func NewDrain(self outlier.Edge, edges []outlier.Edge) *Drain {
+// NewDrain takes the loads as the drain begins. If the fleet packs audiences onto few edges, an empty edge lacks nothing.
+func NewDrain(self outlier.Edge, edges []outlier.Edge, packs bool) *Drain {
 	d, zone := &Drain{room: map[string]float64{}, lacking: map[string]bool{}}, inService(self, edges)
 	fill := occupancy(zone, self.Viewers)
 	for _, e := range zone {
 		share := fill * float64(e.Health.Size)
-		if d.room[e.Name] = share - float64(e.Viewers); e.Health.Welcomes > 0 && d.room[e.Name] > margin(share) {
+		if d.room[e.Name] = share - float64(e.Viewers); !packs && e.Health.Welcomes > 0 && d.room[e.Name] > margin(share) {
 			d.lacking[e.Name] = true
 		}
 		d.welcome = d.welcome || e.Health.Welcomes > 0
