@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -78,9 +79,15 @@ func narrowsWithSound(fewest, most float64) func(*world) {
 		w.layout.path = simnet.Path{Bitrate: float64(len(crowd)) * between(w, 210e3, 260e3), Queue: between(w, 60*time.Millisecond, 150*time.Millisecond)}
 		w.edges[0].machine.SetPath(w.layout.path)
 		time.Sleep(20 * time.Second)
-		w.expectNoOffers(crowd, began)
+		w.expect(crowd, 0, "asked again", func(v *watcher) bool { return v.lostSessionIn(since(began)) })
 		w.keepPicture(crowd, since(began+settleWithin), freeze)
 	}
+}
+
+// lostSessionIn reports whether the viewer made any offer, other than an inquiry after which it kept its session.
+func (r *record) lostSessionIn(s span) bool {
+	return slices.ContainsFunc(r.offers, func(at time.Duration) bool { return s.holds(at) && !slices.Contains(r.inquiries, at) }) ||
+		slices.ContainsFunc(r.sessions, func(granted session) bool { return s.holds(granted.granted) })
 }
 
 func TestANarrowingSeldomShedsViewersWhoseSmallPacketsFit(t *testing.T) {

@@ -17,6 +17,7 @@ type record struct {
 	id         int
 	came, left time.Duration
 	offers     []time.Duration
+	inquiries  []time.Duration // those of the offers that only ask whether another edge would do better
 	setbacks   []setback
 	sessions   []session
 	migrations []session // of any of them, to a backup edge

@@ -91,7 +91,6 @@ type Viewer struct {
 	Timed    bool    // it reports when its packets arrive
 	// Troubled is when its packets last met a queue, were lost, or drew no feedback in time. It is zero if they never have.
 	Troubled mono.Time
-	Member   *Member // nil if it is never to be in a group
 
 	Steps   int  // how many layers it goes without; the last decision's, on the way in
 	Surplus bool // it is served only while its shard is on time

@@ -85,8 +85,6 @@ type Decision struct {
 	// Bursting says that not even the lowest layers fit, but only because a sender's bitrate has just risen. All viewers share that delay too.
 	Bursting bool
 
-	Groups, Grouped int // that are held to a bottleneck of their own, and the viewers in them
-
 	Thinning       cache.Thinning // of every viewer's video
 	ViewersPerSeat float64        // on their lowest layers; one or more
 	KeyframeWait   time.Duration  // for the last viewer's copy on a full path
@@ -110,7 +108,6 @@ type Controller struct {
 	burst        burst
 	costs        costs
 	path         path
-	groups       groups
 	tick         time.Duration
 	savingSends  bool      // the processor is busy enough for that
 	received     float64   // packets a second from each viewer, as a slow mean
@@ -219,7 +216,6 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	p.allocate(s.Viewers, c.had, layers)
 	d.Spare = c.spare(s, extra)
 	d.Lowered = countLowered(s.Viewers)
-	d.Groups, d.Grouped = c.groups.limited()
 	d.Recovering = c.costs.recovers(sending[processor], lowest[processor]) && t.mayShareDelay(viewers)
 	d.Unhurried = p.fill > 0 && t.recent == 0 && load{}.fits(sending, p.shed().plus(-1, load{processor: priceError})) && t.rise == load{}
 	d.PathRecovering = t.pathRecovers(lowest, overhead) && t.mayShareDelay(viewers)
@@ -251,7 +247,7 @@ func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load 
 	if now.Sub(c.fairAt) >= group {
 		mark[processor] = max(mark[processor], fullBusy-max(sending[processor]-t.promised[processor], 0))
 	}
-	if c.path.enforced() && c.path.present-c.path.waryFrom < slotsIn(lapse) {
+	if c.path.enforced() && c.path.present-c.path.waryFrom < lapse {
 		mark = mark.plus(-c.path.pacer.trust(), wariness)
 	}
 	return mark
@@ -331,7 +327,6 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 	c.costs.measure(s, min(playing, served), behind)
 	c.path.earlier, c.path.earlierSurcharge = lowestOfEarlier(now, s.Viewers, c.received)
 	c.path.observe(now, s, c.costs.pressed)
-	c.groups.step(now, s, c.path.pattern, c.path.vote.standing, c.costs.pressed)
 	if playing > 0 {
 		share := weight(span) / 4
 		if c.Packets > 0 { // a mean that rose slowly from zero would let a crowd overfill an edge that has just started

@@ -11,6 +11,8 @@ import (
 const (
 	// Feedback is awaited until all but lateShare of it has usually come. Far viewers may be the only ones with good links.
 	lateShare = 0.05
+	// The wait that all share is that of the quickest trains, one in quickShare.
+	quickShare = 8
 )
 
 // tally is traffic, and what receivers said of it.

@@ -21,10 +21,12 @@ const (
 	leastQueue, leastLoss = 15 * time.Millisecond, 0.04
 	// A round of a few viewers may lose strayLoss packets by chance, which would be a large share of it.
 	strayLoss = 2
-	// A burst has outrun the path if it was faster by outrunBy.
-	outrunBy = 1.1
+	// Rates within a factor of near are alike. A burst has outrun the path if it was faster by outrunBy.
+	near, outrunBy = 1.25, 1.1
 	// From its offer, a viewer takes about joinTime to be sent its first train.
 	joinTime = 300 * time.Millisecond
+	// A limit lapses when the path has not been full for so many slots, and no crowd is waiting to fill it.
+	lapse = int64(20 * time.Second / slotSpan)
 )
 
 // path estimates the bottleneck that an edge's viewers share, much as BBR does for one connection.
@@ -60,7 +62,6 @@ type path struct {
 	// sharedAt is when a limit was last enforced on leastViewers or more.
 	sharedAt mono.Time
 
-	pattern  pattern
 	links    links
 	doubt    doubt
 	requests requests
@@ -103,7 +104,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.fullAt, p.pacer = p.present, pacer{ceiling: p.capacity(), resting: cruiseFor, unsure: true}
 		p.doubt.filled(p.capacity())
 	}
-	if p.present-p.fullAt >= slotsIn(lapse) && !p.requests.crowd(p.capacity()) && !p.shaper.holds(p.present) {
+	if p.present-p.fullAt >= lapse && !p.requests.crowd(p.capacity()) && !p.shaper.holds(p.present) {
 		p.liftLimit()
 	}
 	if !p.limited() {
@@ -241,7 +242,6 @@ func (p *path) judge(from, to int64) {
 	arrived := lately.received > lately.sent.Packets/2 && !p.links.lossy(lately)
 	silent := heeded && p.vote.standing && lately.timed < min(leastTrains, lately.trains/silentShare) && !arrived
 	lossy, slow := p.links.beyondUsual(r, t)
-	p.pattern.note(startOf(from), r.queued > r.timed/2 || r.queued > 0 && p.vote.standing)
 	if lossy && t.lost > strayLoss {
 		p.lossAt = to
 	}

@@ -79,7 +79,6 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	if tx.demand.planned = lowered; limits.Lowest {
 		lowered = overload.Bottom
 	}
-	lowered = max(lowered, tx.receiver.member.Lowered())
 	yields := now.Sub(tx.arrival.Since) < yieldFor && tx.shared.JoinsWait(now)
 	for i := range tx.streams {
 		s := &tx.streams[i]

@@ -56,9 +56,6 @@ func (tx *Sender) YieldsTick(now mono.Time, conn *transport.Conn) bool {
 func (tx *Sender) EndTick(now mono.Time, conn *transport.Conn, tick time.Duration) mono.Time {
 	tx.shard.ticks.Add(1)
 	interval, urgency := tx.nextTick(now, tick)
-	if turnAt := tx.takeTurn(now); turnAt < now.Add(interval) {
-		interval = max(turnAt.Sub(now), time.Millisecond)
-	}
 	conn.SetUrgency(urgency)
 	return now.Add(interval - tx.progress.queued)
 }
@@ -86,7 +83,7 @@ func (tx *Sender) send(now mono.Time, conn outlet) {
 	if sent.SmallHead {
 		tx.link.SentSmallHead(sent.First)
 	}
-	tx.receiver.sent(now, sent)
+	tx.receiver.sent(sent.Numbered)
 	tx.quality.unreported += sent.Fresh
 	tx.repairs.budget.earn(sent.Fresh, mostRepairs)
 	tx.shard.repairDebt.earn(sent.Fresh, 0)
