@@ -1,10 +1,10 @@
 # The viewers behind a link are one connection
 
-**Problem.** Viewers behind one provider's congested link [froze for most of the time](bugs/shared-bottleneck-never-settles.md). And on an edge's own link, if that is not stated, the detectors of `overload.path` use 77%, let a crowd freeze most viewers, and never settle behind a policer.
+**Problem.** Viewers behind one provider's congested link froze for most of the time. And on an edge's own link, if that is not stated, the detectors of `overload.path` use 77%, let a crowd freeze most viewers, and never settle behind a policer.
 
 A link serves in order, so any viewer's report acknowledges all that was sent to anyone before. That gives one delay and one loss, and one controller can run on them.
 
-**Decision.** That controller runs for groups of viewers. It does not yet replace `overload.path`, because it is worse in some schedules. [one-connection.patch](one-connection.patch) has the replacement, and applies to 5b8c1f1c.
+**Decision.** None of this is in the product yet. Commit 2236ff21 ran that controller for groups of viewers, and was taken out again: in seed 2 of `a-narrowed-path-is-slow-to-learn`, 46 of 54 viewers stayed below the top layer after the path had widened. The controller does not replace `overload.path`, because it is worse in some schedules. [one-connection.patch](one-connection.patch) has the replacement, and applies to 5b8c1f1c.
 
 ## The controller
 

@@ -86,8 +86,8 @@ func narrowsWithSound(fewest, most float64) func(*world) {
 
 // lostSessionIn reports whether the viewer made any offer, other than an inquiry after which it kept its session.
 func (r *record) lostSessionIn(s span) bool {
-	return slices.ContainsFunc(r.offers, func(at time.Duration) bool { return s.holds(at) && !slices.Contains(r.inquiries, at) }) ||
-		slices.ContainsFunc(r.sessions, func(granted session) bool { return s.holds(granted.granted) })
+	inquiries := record{offers: r.inquiries}
+	return r.offersIn(s) > inquiries.offersIn(s) || slices.ContainsFunc(r.sessions, func(granted session) bool { return s.holds(granted.granted) })
 }
 
 func TestANarrowingSeldomShedsViewersWhoseSmallPacketsFit(t *testing.T) {

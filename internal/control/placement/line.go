@@ -156,6 +156,10 @@ func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 		if kind == mover && ahead[mover] < waitingMovers && now < deadline && isQueued(known) {
 			known = nil
 		}
+		// One that has come back at its turn and waits alone is not sent off again if its credit comes in time, since nobody else would use that.
+		if len(e.waiters) == 1 && w.offer.Returns && isQueued(known) && e.underWay == 0 && e.usableBy(w.offer) < deadline {
+			known = nil
+		}
 		releasing[kind] = releasing[kind] || w.held && now < e.releaseAt
 		switch absent := w.offer.justRefused(now, e.name, searchEvery); {
 		// A crowd that waits for a stream shares one answer, so that it leaves the credit to those who can be admitted.

@@ -32,7 +32,7 @@ func (tx *Sender) repairable(now mono.Time, s *stream, seq uint16) *media.Frame 
 	if f == nil || s.drift.forgoes(f) {
 		return nil
 	}
-	if s.frames.Stale(now, f, transit) && s.drift.slides(tx.delivery(now, s, f)) {
+	if s.frames.Stale(now, f, transit) && !s.mends(f) && s.drift.slides(tx.delivery(now, s, f)) {
 		s.drift.forgone = f
 		return nil
 	}

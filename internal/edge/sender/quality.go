@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/repair"
 	"spillway.example/spillway/internal/ops/audience"
 )
@@ -71,6 +72,11 @@ func (s *stream) noteUnrepaired(seq uint16) {
 	if f := s.video.FrameOf(seq); f != nil && f.Position >= s.mendedAt && (s.brokenAt == 0 || f.Position < s.brokenAt) {
 		s.brokenAt = f.Position
 	}
+}
+
+// mends reports whether a frame is the keyframe after one that was given up. The picture stands until it comes, and so cannot be sliding.
+func (s *stream) mends(f *media.Frame) bool {
+	return f.Key && (f.Position == s.mendedAt || s.brokenAt != 0 && s.brokenAt < f.Position)
 }
 
 // takeUnshown returns how much of the picture the viewer has gone without up to the latest keyframe, since the last call.
