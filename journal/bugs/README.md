@@ -4,29 +4,34 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
-- [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
+- [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
+- [Some of a lost zone's viewers miss the standby sender's first keyframe](a-lost-zone-misses-the-first-keyframe.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
+- [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
 - [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
-- [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
-- [A drain ends stock sessions while their only other edge is cut off](drain-does-not-outwait-a-cut.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
+- [A viewer who goes home can miss a few frames](far-move-skips-frames.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
+- [A halved link with a short queue freezes a stream that has temporal layers](halved-link-with-a-short-queue.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
-- [Half a second at a sender's start or end can be missing without a hole](last-half-second-is-no-hole.md)
 - [Video that comes after its audio lengthens a takeover between a gateway's sessions](late-video-lengthens-a-twins-takeover.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
+- [An edge with a poor link is left late](narrowed-edge-is-left-late.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
+- [Overload on a starved machine broke P1 at a witness](overload-on-a-starved-machine.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
+- [A stock Pion viewer can take over 3 s to start on a link that loses much](pion-starts-late-on-a-lossy-link.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
-- [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
+- [Viewers behind one provider's congested link keep freezing](shared-bottleneck-never-settles.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [An audience of under 50 overfills a path that is not stated](small-audience-overfills-its-path.md)
+- [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
@@ -36,6 +41,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
+- [A zone that is cut off loses its pacts with the others](a-cut-off-zone-loses-its-pacts.md)
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
 - [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)
@@ -45,6 +51,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
 - [A crowd took the picture from those who were watching](collapse.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
+- [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
@@ -62,8 +69,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Two encoders whose video came after their audio repeated frames across a cut](late-video-repeats-across-a-cut.md)
 - [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
+- [The edges' health made every load hint longer](load-hints-grew.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
+- [A viewer is moved again before its slow side stream has resumed](moved-again-before-a-slow-keyframe.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
 - [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
@@ -74,7 +83,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
 - [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
-- [A zone's only other edge drops sessions that would fit it 2 s later](one-neighbour-drops-sessions.md)
 - [With every origin down, edges work harder than they did sending](outage-costs-more-than-sending.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
@@ -98,7 +106,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [On a busy edge, viewers on thin links ran over 1 s late](thin-link-late-after-repair.md)
 - [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
 - [A client that crossed a split with a timestamp alone saw pictures again](timestamp-alone-across-a-split.md)
-- [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
@@ -113,9 +120,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [SIGHUP or SIGUSR1 ends an edge's covered sessions](a-hang-up-ends-covered-sessions.md)
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
+- [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [A rush at an empty edge sets its pace to zero, and a shard spins](a-pace-of-zero-spins-a-shard.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
 - [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
+- [A viewer whose video is paused could never end a probation](a-paused-viewer-never-ends-a-probation.md)
 - [An edge that has all streams again hands its viewers to a backup that lacks one](a-plan-outlives-its-lack.md)
 - [A replaced sender returns on its old session](a-replaced-sender-returns-on-its-old-session.md)
 - [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)
@@ -134,6 +143,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The player's API took no account of a replay](api-ignores-a-replay.md)
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
+- [A stream with AV1 alone fails beside edges of 0.7.1](av1-beside-older-edges.md)
 - [A session goes to a backup that lacks one of its streams](backup-lacks-a-stream.md)
 - [Backups kept a viewer's old address](backups-keep-an-old-address.md)
 - [A session loses its backups for good](backups-lost-for-good.md)
@@ -209,6 +219,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)
 - [A drain cut the sound](drain-cuts-sound.md)
 - [A stock client that joins in a rolling restart loses its session at the next step](drain-does-not-await-a-first-recall.md)
+- [A drain ends stock sessions while their only other edge is cut off](drain-does-not-outwait-a-cut.md)
 - [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)
 - [A drain ends the sessions of stock clients that are still connecting](drain-ends-connecting-sessions.md)
 - [`drain` does not warn of the last packager](drain-ignores-packagers.md)
@@ -216,6 +227,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A drain left viewers of a slow, silent stream dark](drain-of-slides.md)
 - [A drain with no answer was reported as a success or a failure](drain-outcomes.md)
 - [A drain's cursor was taken for one from a lost timeline](drain-taken-for-lost-timeline.md)
+- [A drain sent viewers to an empty edge of a fleet that packs its audiences](drain-undoes-packing.md)
 - [`drain` did not warn of every loss](drain-without-warning.md)
 - [A drained edge kept a cut-off sender on air, and everyone was dark](drained-edge-keeps-a-sender-on-air.md)
 - [A drained origin's senders ran into the doors' limit](drained-senders-hit-the-limit.md)
@@ -246,6 +258,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)
 - [Far arbiters stop a healthy edge, and slow migrations](far-arbiters.md)
 - [A front door far from the tree never became ready](far-door-is-unfed.md)
+- [A distant newcomer whose edge failed in the handshake waited 3.5 s](far-newcomer-loses-its-edge.md)
 - [A draining origin's door gave up on a far origin that had granted the offer](far-origin-granted-too-late.md)
 - [One far relay made every takeover late](far-relay-delays-takeover.md)
 - [A far zone slowed every takeover](far-zone-slows-takeovers.md)
@@ -308,6 +321,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer who joined late in a long group lost it while catching up](joiner-loses-a-long-group.md)
 - [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
 - [A key with an empty certificate served plain HTTP in silence](key-without-certificate.md)
+- [The keyframe that would end a standstill was not repaired](keyframe-after-a-lost-one-is-forgone.md)
 - [A keyframe that both connections waited for was shown by neither](keyframe-lost-between-connections.md)
 - [An edge that is cut from its viewers uses up their next keyframe](keyframe-sent-into-a-cut.md)
 - [Many keyframes at once overflowed an origin's socket](keyframes-overflow-an-origins-socket.md)
@@ -320,6 +334,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A ladder's ffmpeg was killed before an intra refresh could finish](ladder-killed-during-a-refresh.md)
 - [A ladder restarted ffmpeg at every keyframe](ladder-restarted-at-every-keyframe.md)
 - [A short lapse of leases put a full path's viewers out of order](lapsed-lease-loses-the-queue.md)
+- [Half a second at a sender's start or end can be missing without a hole](last-half-second-is-no-hole.md)
 - [A replay's last take without video shows an earlier picture](last-take-shows-an-earlier-picture.md)
 - [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A late copy of a call voids a backup](late-call-voids-a-backup.md)
@@ -350,6 +365,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A listener stays at an interim edge](listener-stays-in-the-interim.md)
 - [An edge that lacked a stream answered for the whole fleet](lists-ignored-doubt.md)
 - [A live stream was unlisted while an edge had no frame of it](lists-lacked-streams-between-frames.md)
+- [A viewer who came back at its turn was told "queued" again, with nobody ahead](lone-viewer-is-queued-again.md)
 - [A nearly empty edge that stopped hearing its viewers kept them for 7 s](lone-viewer-on-a-deaf-edge.md)
 - [A long break within a group of pictures](long-break-within-a-group.md)
 - [In a long group, a newcomer got `not-live`, or a session without a picture](long-groups.md)
@@ -427,6 +443,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A door passed one edge's `draining` or `unfed` off as the fleet's](one-edge-speaks-for-the-fleet.md)
 - [The doubt about one layer held up the viewers of all](one-layers-doubt-on-all.md)
 - [One message or one track ended a whole feed](one-message-ended-a-feed.md)
+- [A zone's only other edge drops sessions that would fit it 2 s later](one-neighbour-drops-sessions.md)
 - [One seed of the simulation gave two different runs](one-seed-two-runs.md)
 - [A sender that marks each slice went from one slice to several](one-slice-proves-nothing.md)
 - [One track's timestamps, or one legal message, restarted or ended a feed](one-track-restarted-a-feed.md)
@@ -460,6 +477,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A paused origin delivered frames a second time](paused-origin-repeats.md)
 - [An encoder that gave each PPS a new id went dark](picture-set-ids.md)
 - [Pion connects without checking its backups, and so cannot migrate](pion-connects-before-it-checks-a-backup.md)
+- [A stock Pion viewer was frozen for half of the time at 13% loss](pion-repeats-its-requests.md)
 - [A player that was left as it opened a session was dead after Back](player-dead-after-back.md)
 - [The player said "Not live" of a stream that was on air](player-false-not-live.md)
 - [The player showed old pictures again after 30 s without one](player-forgets-cursor.md)
@@ -539,6 +557,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A layer that paused while a queue drained came back too early](returning-layer-is-placed-early.md)
 - [A primary without a trail was closed as it came back](returning-primary-is-closed.md)
 - [A pasted link revoked nobody](revocation-misread.md)
+- [`revoke --for 30s` had a confusing error](revoke-for-seconds-has-a-confusing-error.md)
 - [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
 - [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
 - [A rotation of the secret stops stock HLS players](rotation-changes-hls-addresses.md)
@@ -568,6 +587,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The publish page sent a small window at half its size](shared-window-at-half-size.md)
 - [A slowed edge sheds twice for one overload](shed-twice.md)
 - [A break of 6 to 10 s changes a growing replay's last entry](short-break-changes-a-growing-replay.md)
+- [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A machine that was shut down in good order left the fleet "cut in two"](shutdown-taken-for-a-split.md)
 - [A stream that had signed off paged if its origin stopped before the next scrape](sign-off-dies-with-its-origin.md)
@@ -636,6 +656,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)
 - [Restarts and pauses erase the audience's totals](totals-have-one-copy.md)
+- [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [Two pages that passed on one remote track were taken for the same sender](track-id-is-no-proof.md)
 - [A gateway's own two sessions skipped a trail](trail-between-twins.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
@@ -663,6 +684,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`drain` counted on a standby that could give no picture](useless-standby.md)
 - [Valid streams lost frames at the origin](valid-streams-dropped.md)
 - [The session log calls a vanished viewer `closed`](vanished-viewer-logged-as-closed.md)
+- [On a very long path, a page doubted a sound handshake at once](very-long-path-doubts-a-sound-handshake.md)
 - [`revoke` names a node that was drained while a voter was down](voter-misses-a-drain.md)
 - [Revocations are lost with the voters' disks, though other nodes hold them](voters-lose-their-disks.md)
 - [Voters that were restarted in a row granted no permit](voters-restarted-in-a-row.md)
