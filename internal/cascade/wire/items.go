@@ -320,9 +320,7 @@ func (l *Load) code(c *framing.Coder) {
 	c.Flags(&l.Closed, &l.Doubted, &l.Short, &l.Queued)
 	c.Text(&l.Parted)
 	c.Age(&l.Age)
-	if !c.Reading() && l.Health == (signal.Health{}) && l.Unknown == "" { // what is missing reads as zero
-		return
-	}
+	c.MayEnd()
 	framing.Number(c, &l.Health.Standing)
 	framing.Number(c, &l.Health.Watching)
 	framing.Number(c, &l.Health.Troubled)

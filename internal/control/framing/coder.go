@@ -24,6 +24,7 @@ const (
 // Reading past the end of a group gives zero values, since an older writer did not have those fields.
 type Coder struct {
 	buf     []byte
+	mayEnd  int // where the group being written may end, or zero
 	version protocol.Version
 	reading bool
 	failed  bool
@@ -139,9 +140,13 @@ func (c *Coder) Text(field *string) {
 // Group codes a length and then some fields, so that more can be added at their end. A reader skips those that it does not know.
 func (c *Coder) Group(fields func(*Coder)) {
 	if !c.reading {
-		start := len(c.buf)
-		c.buf = append(c.buf, 0)
+		start, outer := len(c.buf), c.mayEnd
+		c.buf, c.mayEnd = append(c.buf, 0), 0
 		fields(c)
+		if c.mayEnd > 0 && !slices.ContainsFunc(c.buf[c.mayEnd:], func(b byte) bool { return b != 0 }) {
+			c.buf = c.buf[:c.mayEnd]
+		}
+		c.mayEnd = outer
 		var length [binary.MaxVarintLen32]byte
 		c.buf = slices.Replace(c.buf, start, start+1, binary.AppendUvarint(length[:0], uint64(len(c.buf)-start-1))...)
 		return
@@ -156,6 +161,9 @@ func (c *Coder) Group(fields func(*Coder)) {
 	fields(c)
 	c.buf = rest[length:]
 }
+
+// MayEnd leaves the rest of a group unwritten if all of it is zero, which is how it then reads.
+func (c *Coder) MayEnd() { c.mayEnd = len(c.buf) }
 
 // Unknown ends a group that nodes pass on for each other. It keeps the fields that this release does not know, and writes them again.
 func (c *Coder) Unknown(fields *string) {
