@@ -48,7 +48,7 @@ var layers = []struct {
 		internal/edge/overload internal/edge/source internal/edge/liveness internal/edge/outlier internal/edge/balance internal/edge/sender internal/edge/cover internal/control/admission
 		internal/cascade/wire internal/cascade/bundle internal/cascade/outbox internal/cascade/parity internal/cascade/trail internal/cascade/topology internal/cascade/hop internal/cascade/catalog internal/cascade/directory internal/cascade/splice internal/cascade/feed internal/cascade/loads
 		internal/cascade/upstream internal/cascade/downstream internal/cascade/health internal/cascade/election internal/cascade/tree internal/cascade internal/origin internal/edge
-		web internal/control/fleet internal/control/rpc internal/control/peers internal/control/messages internal/control/replica internal/control/revocation internal/control/seals internal/control/jwks internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/webhook internal/ops/admin internal/ops/hostcheck internal/ops/calibrate
+		web internal/control/fleet internal/control/rpc internal/control/peers internal/control/messages internal/control/replica internal/control/revocation internal/control/seals internal/control/jwks internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/webhook internal/ops/usage internal/ops/orders internal/ops/admin internal/ops/api internal/ops/hostcheck internal/ops/calibrate
 		internal/packager/cmaf internal/packager/hls internal/packager/recording internal/packager internal/node`},
 	{client, `internal/client/retry internal/client/dial internal/client/publish internal/client/viewer client
 		internal/ingest/clock internal/ingest/picture internal/ingest/rtmp internal/ingest/srt internal/ingest`},

@@ -66,8 +66,8 @@ func dropSlash(w http.ResponseWriter, r *http.Request) {
 	w.WriteHeader(http.StatusFound)
 }
 
-// MountAdmin adds the fleet page at / and its /assets/. The page reads /fleet.json and posts to
-// /nodes/{name}/drain, with whatever credentials the browser was asked for.
+// MountAdmin adds the fleet page at / and its /assets/. The page calls the API
+// with whatever credentials the browser was asked for.
 func MountAdmin(mux *http.ServeMux) {
 	mux.Handle("GET /{$}", page("fleet.html", "/", fleetPolicy))
 	mountAssets(mux)

@@ -13,8 +13,8 @@ import (
 )
 
 type adminFlags struct {
-	Admin string `default:"127.0.0.1:8081" help:"The admin listener of any node."`
-	Token string `help:"An admin token, if the listener is not on loopback."`
+	Admin string `default:"127.0.0.1:8081" help:"The admin listener of any node. Begin with https:// if it has a certificate."`
+	Token string `help:"An admin token, if the listener is not on loopback. A read token will do for a command that changes nothing."`
 }
 
 func (f adminFlags) client() status.Client { return status.Client{URL: f.Admin, Token: f.Token} }

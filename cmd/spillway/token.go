@@ -10,9 +10,9 @@ import (
 )
 
 type tokenCommand struct {
-	Action    token.Action  `default:"watch" enum:"publish,watch,admin,metrics" help:"One of publish, watch, admin and metrics."`
+	Action    token.Action  `default:"watch" enum:"publish,watch,admin,read,metrics" help:"One of publish, watch, admin, read and metrics."`
 	Holder    string        `placeholder:"NAME" help:"Whom it is for: shown beside a sender, and the name to revoke."`
-	Broadcast string        `help:"The broadcast that it is for, or '*' for any. An admin or metrics token has none."`
+	Broadcast string        `help:"The broadcast that it is for, or '*' for any. An admin, read or metrics token has none."`
 	Stream    string        `help:"The one stream that it is for (default: all of the broadcast's)."`
 	TTL       time.Duration `default:"12h" help:"How long it is good for."`
 	secretFlag
@@ -43,9 +43,9 @@ func (c *tokenCommand) Run() error {
 
 func (c *tokenCommand) scope() (token.Scope, error) {
 	scope := token.Scope{Action: c.Action, Broadcast: c.Broadcast, Stream: c.Stream}
-	switch fleetWide := c.Action == token.Admin || c.Action == token.Metrics; {
+	switch fleetWide := c.Action != token.Watch && c.Action != token.Publish; {
 	case fleetWide && c.Stream != "":
-		return scope, errors.New("an admin or metrics token cannot be limited to a --stream")
+		return scope, errors.New("an admin, read or metrics token cannot be limited to a --stream")
 	case fleetWide:
 		scope.Broadcast = token.AnyBroadcast
 	case c.Broadcast == "":

@@ -57,14 +57,14 @@ test('the fleet page loses no click, focus or selection when it redraws', async 
   await page.clock.install();
   const fleet = healthyFleet(2, 3);
   let views = 0;
-  await page.route('**/fleet.json', (route) => {
+  await page.route('**/api/v1/fleet', (route) => {
     fleet.nodes.slice(4).forEach((edge, index) => (edge.viewers = 100 * ((views + index) % 3))); // the busiest changes each time
     return route.fulfill({ json: { ...fleet, self: `view-${++views}` } });
   });
   await page.goto(cluster.node('origin-1').admin);
   const edge = page.getByRole('button', { name: 'edge-2' });
   await edge.hover();
-  const fetchView = () => Promise.all([page.waitForResponse('**/fleet.json'), page.clock.fastForward(2000)]);
+  const fetchView = () => Promise.all([page.waitForResponse('**/api/v1/fleet'), page.clock.fastForward(2000)]);
   const drawn = () => page.locator('#status', { hasText: `view-${views} ` }).waitFor();
 
   await page.mouse.down();
@@ -87,7 +87,7 @@ test('the fleet page stays small at 1,000 nodes, and shows their text as text', 
   const fleet = healthyFleet(50, 948);
   const markup = '"><img src=x>';
   Object.assign(fleet.nodes[500], { name: markup, zone: markup, state: 'unfed', warnings: [markup] });
-  await page.route('**/fleet.json', (route) => route.fulfill({ json: fleet }));
+  await page.route('**/api/v1/fleet', (route) => route.fulfill({ json: fleet }));
   await page.goto(cluster.node('origin-1').admin);
 
   await page.getByRole('button', { name: markup }).click();
@@ -130,7 +130,7 @@ test('the fleet page shows the mix of releases, and finds the nodes of one', asy
   fleet.nodes[5].roles = ['added-later'];
   const release = (/** @type {string} */ version) => ({ version, protocol: '5-5', nodes: fleet.nodes.filter((node) => node.version === version).map(({ name }) => name) });
   const page = await openPage(t, cluster.node('origin-1').admin);
-  await page.route('**/fleet.json', (route) => route.fulfill({ json: { ...fleet, releases: ['v0.7.0', 'v0.8.0'].map(release), protocols_in_use: [5] } }));
+  await page.route('**/api/v1/fleet', (route) => route.fulfill({ json: { ...fleet, releases: ['v0.7.0', 'v0.8.0'].map(release), protocols_in_use: [5] } }));
   await page.locator('#readiness', { hasText: /2 on v0\.7\.0.*6 on v0\.8\.0.*protocol 5 in use/ }).waitFor();
   await page.getByLabel('Filter the nodes').fill('v0.7');
   assert.deepEqual(await page.locator('#nodes [data-node]').allTextContents(), ['edge-3', 'edge-4']);
@@ -143,7 +143,7 @@ test('the fleet page charts the broadcast that its filter finds, and finds one t
   const fleet = healthyFleet(1, 1);
   const broadcasts = ['cup', 'derby'].map((name) => ({ ...fleet.totals, name, peak: 1, sessions: 1, watch_seconds: 1, freezes: 0, refusals: {} }));
   const senders = [{ broadcast: 'final', stream: 'game', state: 'on-air', holder: 'studio', address: '192.0.2.1:5004', origin: 'origin-1', codec: 'H264' }];
-  await page.route('**/fleet.json', (route) => route.fulfill({ json: { ...fleet, broadcasts, senders, counted_by: 'origin-1' } }));
+  await page.route('**/api/v1/fleet', (route) => route.fulfill({ json: { ...fleet, broadcasts, senders, counted_by: 'origin-1' } }));
   for (const json of broadcasts) await page.route(`**/broadcasts/${json.name}`, (route) => route.fulfill({ json }));
   await page.goto(cluster.node('origin-1').admin);
   await page.locator('#chart', { hasText: 'cup' }).waitFor();

@@ -7,6 +7,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/backup"
+	"spillway.example/spillway/internal/ops/audience"
 )
 
 // A request that changes a session is confirmed only once no backup can take the session over without that change.
@@ -65,6 +66,19 @@ func (e *Edge) EndSession(ctx context.Context, session string) error {
 	return v.change(ctx, func(mono.Time) {
 		v.cover.Dismiss()
 		v.session.CloseForPeer()
+	})
+}
+
+// Expel ends a session against its viewer's will, and waits until no backup can take it over.
+func (e *Edge) Expel(ctx context.Context, session string, end audience.End) error {
+	v := e.roster.find(session)
+	if v == nil {
+		return errNoViewer
+	}
+	return v.change(ctx, func(mono.Time) {
+		v.visit.endsAs(end)
+		v.cover.Dismiss()
+		v.session.Close()
 	})
 }
 

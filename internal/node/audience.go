@@ -8,8 +8,10 @@ import (
 
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/peers"
+	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/ops/usage"
 )
 
 // A node's metrics have the viewers of its namedBroadcasts largest broadcasts, and all figures of the detailedBroadcasts largest.
@@ -20,6 +22,7 @@ const namedBroadcasts, detailedBroadcasts = 500, 50
 type counting struct {
 	register   audience.Register
 	collector  *admin.Collector
+	usage      *replica.Set[usage.Entry]
 	sessionLog *sessionLog // nil without --session-log
 }
 
@@ -29,12 +32,16 @@ func (n *Node) peers() peers.Peers {
 
 // startCounting comes before the roles start, so that the session log outlasts the last session.
 func (n *Node) startCounting() error {
-	n.register.Node, n.collector = n.plan.Name, admin.NewCollector(n.peers(), &n.register)
+	if err := n.openUsage(); err != nil {
+		return err
+	}
+	n.register.Node, n.collector = n.plan.Name, admin.NewCollector(n.peers(), &n.register, n.usage)
 	return n.openSessionLog()
 }
 
 // startCollecting has an origin add up the fleet's counts. Any other node may have to keep a copy of them.
 func (n *Node) startCollecting() error {
+	n.runUntilClosed(n.collector.KeepUsage)
 	if n.plan.has(fleet.Edge) {
 		n.runUntilClosed(n.collector.KeepAnnouncing)
 	}
@@ -80,6 +87,7 @@ func (s series) broadcast(gauges audience.Gauges, totals audience.Totals) {
 	}
 	s.counter("broadcast_sessions_total", "Sessions that began at this edge and connected. A migration is not a new one.", uint64(totals.Sessions))
 	s.counter("broadcast_freezes_total", "Times that a viewer's main picture froze.", uint64(totals.Freezes))
+	s.counter("broadcast_sent_bytes_total", "Media that this edge has sent to viewers.", uint64(totals.Bytes))
 	s.write(prometheus.CounterValue, "broadcast_watch_seconds_total", "Time that viewers have spent at this edge.", totals.WatchSeconds())
 	s.write(prometheus.CounterValue, "broadcast_frozen_seconds_total", "The part of that for which they were frozen.", totals.FrozenSeconds())
 	var sessions uint64

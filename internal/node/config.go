@@ -28,7 +28,9 @@ type Config struct {
 
 	HTTP            string   `default:":8080" help:"The front door: WHIP, WHEP and the pages."`
 	NoDoor          bool     `help:"Open no front door, so that no crowd's requests take this node's network path. Other nodes' doors send it its clients."`
-	Admin           string   `default:"127.0.0.1:8081" help:"Health, metrics and the fleet view. Off loopback it needs an admin token, or a metrics token for the metrics. Health needs none."`
+	Admin           string   `default:"127.0.0.1:8081" help:"Health, metrics, the API and the fleet page. Off loopback all but health need an admin, read or metrics token."`
+	AdminCert       string   `placeholder:"FILE" help:"Serve --admin by HTTPS, with this PEM chain. It is read again when it changes."`
+	AdminKey        string   `placeholder:"FILE" help:"That certificate's key."`
 	Media           string   `default:":5004" help:"Senders' and viewers' media, UDP and TCP."`
 	Gossip          string   `default:":7946" help:"Membership, UDP and TCP."`
 	Link            string   `default:":7947" help:"Media between nodes (UDP) and their calls (TCP)."`
@@ -83,11 +85,13 @@ type plan struct {
 	revocations *token.Revocations     // nil without a file
 	iceServers  []frontdoor.ICEServer
 	stateHome   string // what holds the state directory, if that is a default one
+
+	adminCertificate *frontdoor.Certificate // nil if the admin listener speaks plain HTTP
 }
 
 func (c Config) plan() (*plan, error) {
 	p := &plan{Config: c}
-	for _, step := range []func() error{p.identify, p.checkSizes, p.readAddresses, p.readDoor, p.checkPackager, p.checkWebhook, p.readRevocations} {
+	for _, step := range []func() error{p.identify, p.checkSizes, p.readAddresses, p.readDoor, p.readAdminCertificate, p.checkPackager, p.checkWebhook, p.readRevocations} {
 		if err := step(); err != nil {
 			return nil, err
 		}

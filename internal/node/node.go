@@ -23,13 +23,14 @@ import (
 	"spillway.example/spillway/internal/control/jwks"
 	"spillway.example/spillway/internal/control/messages"
 	"spillway.example/spillway/internal/control/protocol"
+	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/seals"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/hostcheck"
+	"spillway.example/spillway/internal/ops/orders"
 	"spillway.example/spillway/internal/ops/webhook"
 	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/gcm"
@@ -56,6 +57,7 @@ type Node struct {
 	tokenKeys   *jwks.Set // nil without --token-keys
 	messages    *messages.Service
 	inherited   inheritedSignOffs
+	savedOrders *replica.Set[orders.Order]
 	webhooks    *webhook.Service // nil unless it is an origin
 	door        *frontdoor.Door
 	holders     *frontdoor.Holders
@@ -120,7 +122,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{
-		n.listen, n.lockState, n.openTokenKeys, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.acceptSignOffs, n.startRoles, n.openWebhooks,
+		n.listen, n.lockState, n.openTokenKeys, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.readOrders, n.acceptSignOffs, n.startRoles, n.openWebhooks,
 		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.startMessages,
 		n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
 	} {
@@ -217,10 +219,7 @@ func (n *Node) serve() error {
 		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Cores: n.machine.Host.Cores(), Packager: n.hlsHandler(), Messages: n.messages,
 		Refused: func(broadcast string, reason signal.Reason) { n.register.Refuse(mono.Now(), broadcast, reason) },
 	})
-	operators := admin.New(admin.Config{
-		Peers: n.peers(), Collector: n.collector, Revocations: n.revocations, Loopback: p.admin.Addr().IsLoopback(), Tokens: tokens,
-		State: n.state, InService: n.inService, Stuck: n.stuck, Report: n.report, Drain: func() { n.Drain() }, Metrics: metrics{n},
-	})
+	operators := n.operators(tokens)
 	n.run(func() error { return n.calls.Serve(n.listeners.calls) }, n.calls.Close)
 	n.serveAdmin(operators)
 	if !p.NoDoor {

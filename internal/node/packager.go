@@ -65,6 +65,7 @@ func (n *Node) newPackager() (err error) {
 		return err
 	}
 	n.onClose(n.packager.Close)
+	n.obey(n.savedOrders.All())
 	return nil
 }
 

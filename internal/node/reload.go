@@ -49,6 +49,9 @@ func (n *Node) watchFiles() {
 	if n.plan.certificate != nil {
 		watch("certificate", n.plan.certificate.Reload)
 	}
+	if n.plan.adminCertificate != nil {
+		watch("admin listener's certificate", n.plan.adminCertificate.Reload)
+	}
 	if n.tokenKeys != nil {
 		watch("set of token keys", n.tokenKeys.Reload)
 	}

@@ -47,7 +47,7 @@ func (n *Node) report() status.Node {
 	report.Warnings = append(report.Warnings, n.votingWarnings()...)
 	report.Warnings = append(report.Warnings, n.recordingWarnings()...)
 	report.Warnings = append(report.Warnings, slices.Concat(n.sessionLog.warnings(), n.revocationWarnings(), n.webhookWarnings(), n.messageWarnings())...)
-	report.Warnings = slices.Concat(report.Warnings, n.certificateWarnings(), n.hlsAddressWarnings())
+	report.Warnings = slices.Concat(report.Warnings, n.certificateWarnings(), n.hlsAddressWarnings(), n.usageWarnings())
 	report.Revocations = n.describeRevocations()
 	report.StrandedByRestart = (!n.plan.NoDoor || n.fleet.Voters().Self() >= 0) && n.revocations.StrandedByRestart()
 	for _, file := range n.files {
@@ -111,6 +111,9 @@ func (n *Node) report() status.Node {
 	}
 	report.Refusals, report.ZoneOnly = n.door.Refusals(), n.plan.ZoneOnly
 	report.Records, report.RecordingFails = n.plan.recorded(), n.packager != nil && n.packager.RecordingFails()
+	if n.packager != nil {
+		report.Ordered = n.packager.Ordered()
+	}
 	report.Absent = len(n.fleet.View().Absent)
 	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle() && n.drain.counted.Load()
 	return report
@@ -150,7 +153,7 @@ func (n *Node) describeSender(stats origin.SenderStats, requests uint64) status.
 		Holder: stats.Holder.String(), Address: stats.Address.String(),
 		State: stats.State, Quiet: milliseconds(stats.QuietFor), RequestsPassed: stats.RequestsPassed, Repairs: stats.Repairs, Layers: []status.Layer{}, Warnings: []string{},
 	}
-	sender.SlowToStart = stats.SlowToStart()
+	sender.SlowToStart, sender.Chosen = stats.SlowToStart(), n.origin.Chosen(stats)
 	if stats.Rank.StandsBy {
 		sender.Priority = &stats.Rank.Priority
 	}
@@ -165,7 +168,7 @@ func (n *Node) describeSender(stats origin.SenderStats, requests uint64) status.
 		}
 	}
 	for _, warning := range stats.Warnings {
-		sender.Warnings = append(sender.Warnings, warning.Text)
+		sender.Warnings, sender.NeedsTrail = append(sender.Warnings, warning.Text), sender.NeedsTrail || warning.Problem == origin.NeedsTrail
 	}
 	return sender
 }

@@ -49,7 +49,12 @@ func (n *Node) serveAdmin(handler http.Handler) {
 	server := n.newServer(handler)
 	server.ReadHeaderTimeout, server.ReadTimeout = readWithin, 0 // a profile takes as long as was asked for
 	listener := intake.Guard(server, n.listeners.admin, intake.Pace{})
-	n.run(func() error { return server.Serve(listener) }, func(context.Context) { server.Close() })
+	serve := func() error { return server.Serve(listener) }
+	if n.plan.adminCertificate != nil {
+		server.TLSConfig = n.plan.adminCertificate.TLSConfig()
+		serve = func() error { return server.ServeTLS(listener, "", "") }
+	}
+	n.run(serve, func(context.Context) { server.Close() })
 }
 
 // run serves until the node closes.

@@ -44,6 +44,7 @@ type Origin struct {
 	config       Config
 	readTurns    readTurns
 	meter        loadMeter
+	choices      choices
 	offerTurn    chan struct{} // full while an offer is being answered
 	sessionCount atomic.Int64  // for shards, which read it without the lock
 
@@ -101,7 +102,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	if request.Rank.Trail.Stated {
 		o.dismissals.forget(s)
 	}
-	s.number = o.admitted
+	s.number, s.choices = o.admitted, &o.choices
 	s.asker = o.config.Permits.NewAsker(request.Stream, request.Past, request.Rank)
 	s.messages.join(o.messages.Join(s.stream), request.Message)
 	// ffmpeg, which takes no requests, encodes its first picture before it offers. No wait can make that a new one.

@@ -105,6 +105,9 @@ func (p *Packager) absenceOf(id media.StreamID, gap feed.Gap, frame *media.Frame
 	if a.forgotten.After(since) && had == 0 {
 		since = a.forgotten
 	}
+	if ordered := p.order(id.Broadcast).At; ordered.After(since) {
+		since = ordered
+	}
 	absence := recording.Absence{WhileDown: at.Before(a.startedAt), Ahead: media.Ticks(hls.Time(gap.Position).Sub(at))}
 	switch {
 	case at.Before(since):

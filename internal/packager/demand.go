@@ -3,8 +3,6 @@ package packager
 import (
 	"context"
 	"maps"
-	"path"
-	"slices"
 	"sync"
 	"time"
 
@@ -77,16 +75,9 @@ func (d *demand) since(id media.StreamID) mono.Time {
 	return d.streams[id].first
 }
 
-// Watched lists the streams that players want. Those that the packager records have a standing subscription in the tree.
+// Watched lists the streams that players want. Those that the packager records have a standing subscription in the tree, unless only an order says so.
 func (p *Packager) Watched() []media.StreamID {
-	return p.demand.where(func(interest) bool { return true })
-}
-
-func (p *Packager) records(id media.StreamID) bool {
-	return p.recorder != nil && (len(p.config.RecordOnly) == 0 || slices.ContainsFunc(p.config.RecordOnly, func(pattern string) bool {
-		matches, _ := path.Match(pattern, id.Broadcast) // the node has checked the pattern
-		return matches
-	}))
+	return append(p.demand.where(func(interest) bool { return true }), p.orderedStreams()...)
 }
 
 // fetch notes a request for a stream, if that is live, and waits a moment for the stream if the packager does not have it.

@@ -67,6 +67,9 @@ type Packager struct {
 	keys     keys
 
 	absences absences
+	orders   atomic.Pointer[map[string]Order]
+	started  atomic.Bool   // it has its tree
+	drawing  chan struct{} // full while a picture is being made
 
 	inbox    mailbox.Box[func()]
 	room     inboxLimit
@@ -85,7 +88,7 @@ type Packager struct {
 // New returns a packager that queues frames until Start is called.
 func New(config Config) (p *Packager, err error) {
 	p = &Packager{
-		config: config, absences: absences{startedAt: time.Now()}, wake: make(chan struct{}, 1), stop: func() {},
+		config: config, absences: absences{startedAt: time.Now()}, wake: make(chan struct{}, 1), drawing: make(chan struct{}, 1), stop: func() {},
 		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{}, peers: map[string]*peer{},
 		endings: newEndings(), others: newOtherRecorders(), keys: keys{ring: config.Ring, public: config.Public},
 	}
@@ -106,6 +109,7 @@ func New(config Config) (p *Packager, err error) {
 func (p *Packager) Start(tree Tree) {
 	ctx, stop := context.WithCancel(context.Background())
 	p.tree, p.stop = tree, stop
+	p.started.Store(true)
 	p.running.Go(func() { p.run(ctx) })
 	if p.recorder != nil {
 		go p.recorder.DoubtUnended(ctx, hls.EndAfter, p.receives)
@@ -197,7 +201,9 @@ func (p *Packager) add(id media.StreamID, frame *media.Frame, atOrigin time.Time
 	s.frame = frame
 	before := s.state.Changes()
 	s.update(func(state *hls.Stream) {
-		state.Add(frame)
+		if state.Add(frame); frame.Key && frame.Track != media.Audio {
+			s.keyframes[frame.Track] = frame
+		}
 		state.NoteTime(frame.Position, atOrigin)
 	})
 	if !known {
@@ -225,28 +231,30 @@ func (p *Packager) end(id media.StreamID, byTree bool) {
 		if lostEnd := p.settleAbsences(id, nil); p.records(id) {
 			p.recorder.End(id, byTree && !lostEnd)
 		}
+		s.take.open.Store(false)
 	}
 }
 
 // record passes on the segments that a stream has closed, if it is recorded.
 func (p *Packager) record(id media.StreamID, s *stream) {
 	closed := s.closed
-	if s.closed = nil; !p.records(id) {
-		return
+	if s.closed = nil; p.records(id) {
+		s.update(func(state *hls.Stream) { closed = state.Settle(closed, p.encoders[id].awaited()) })
 	}
-	s.update(func(state *hls.Stream) { closed = state.Settle(closed, p.encoders[id].awaited()) })
-	for _, segment := range closed {
+	for _, segment := range p.followOrder(id, s, closed) {
 		p.recorder.Add(id, segment)
 	}
 }
 
 func (p *Packager) forgetExpired() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	maps.DeleteFunc(p.streams, func(id media.StreamID, s *stream) bool {
+	for id, s := range p.streams {
 		// One that is asked for again begins as it would at a new packager.
-		return s.state.Expired(mono.Now()) || p.isUnwanted(id) && !s.state.Live()
-	})
+		if s.state.Expired(mono.Now()) || !s.state.Live() && p.isUnwanted(id) {
+			p.mu.Lock()
+			delete(p.streams, id)
+			p.mu.Unlock()
+		}
+	}
 }
 
 // isUnwanted reports whether the tree may have ended a stream only here, because nobody asks for it.
@@ -291,7 +299,7 @@ func (p *Packager) RecordingWarnings() []string {
 	var unrecorded string // one is enough, so that the node's report stays small
 	for _, id := range slices.SortedFunc(maps.Keys(p.streams), byName) {
 		p.streams[id].read(func(state *hls.Stream) {
-			if err := state.Unsupported(); err != nil && state.Live() && p.records(id) {
+			if err := state.Unsupported(); err != nil && state.Live() && p.order(id.Broadcast).Record {
 				unrecorded = fmt.Sprintf("%v is not being recorded: %v", id, err)
 			}
 		})

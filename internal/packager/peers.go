@@ -118,7 +118,7 @@ func (p *Packager) describe(streams []media.StreamID) comparison {
 	for _, id := range streams {
 		if s := p.stream(id); s != nil {
 			s.read(func(state *hls.Stream) {
-				ours.Streams = append(ours.Streams, streamHistories{id, state.Histories(), p.records(id)})
+				ours.Streams = append(ours.Streams, streamHistories{id, state.Histories(), p.order(id.Broadcast).Record})
 			})
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hls"
@@ -11,13 +13,25 @@ import (
 
 // stream shares an hls.Stream between the packager's goroutine, which alone adds frames, the other packagers' calls and the requests.
 type stream struct {
-	mu      sync.RWMutex
-	state   *hls.Stream
-	changed chan struct{} // closed, and replaced, when there is news for a waiting request
+	mu        sync.RWMutex
+	state     *hls.Stream
+	changed   chan struct{}                 // closed, and replaced, when there is news for a waiting request
+	keyframes [media.MaxLayers]*media.Frame // the latest of each layer
+
+	picture atomic.Pointer[picture] // the last that was made
 
 	// These belong to the packager's goroutine.
 	frame  *media.Frame   // the latest
 	closed []*hls.Segment // since it last passed them on
+	take   take
+}
+
+// take is how far a stream's recording has followed the orders.
+type take struct {
+	open      atomic.Bool    // the recorder gets its segments. Other goroutines may read this
+	lacksSome bool           // it has not had all since the last that it got
+	stopAt    media.Position // zero unless the recording is about to stop
+	stoppedAt time.Time
 }
 
 func newStream() *stream {

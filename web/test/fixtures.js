@@ -3,7 +3,7 @@
 const NOBODY = { viewers: 0, seats: 0, frozen: 0, too_thin: 0, layers: [0, 0, 0], below_best: [0, 0, 0], first_frame_ms: { p50: 0, p99: 0 }, viewer_repairs: 0, refusals: null };
 
 /**
- * Returns a healthy fleet with two origins, as /fleet.json would describe it.
+ * Returns a healthy fleet with two origins, as /api/v1/fleet would describe it.
  * @param {number} relays
  * @param {number} edges
  * @returns {Fleet}

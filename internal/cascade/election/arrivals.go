@@ -25,6 +25,7 @@ type Sending struct {
 	Late    bool      // they will stay over LongestLag old, which is better than nothing and worse than any other sender's
 	Askable bool      // it may answer a keyframe request
 	Retry   bool      // it has left one unanswered, which may have been lost, and is due another
+	Choice  Choice    // an operator's, for its stream
 }
 
 // SendingOf describes a sender by its gate, and by whether it has offered to take requests.

@@ -159,7 +159,7 @@ func (s *Sender) bidAgainstDelivery(now mono.Time) wire.Bid {
 		wholeSince != 0 && s.displaces(now, now.Sub(wholeSince)):
 		return s.challenge(now)
 	case wholeSince == 0 && s.displaces(now, s.origin.timing.SteadyAfter):
-		return wire.Bid{Session: s.session, Priority: s.rank.Priority, Against: c.Epoch.Publication}
+		return wire.Bid{Session: s.session, Priority: s.priority(), Against: c.Epoch.Publication}
 	}
 	return wire.Bid{}
 }
@@ -179,7 +179,7 @@ func (s *Sender) onlyTrails(now mono.Time, sending Sending) bool {
 
 // bidForVacancy returns a bid for a stream whose viewers get no video.
 func (s *Sender) bidForVacancy(now mono.Time, sending Sending) wire.Bid {
-	c, bid := s.contest, wire.Bid{Session: s.session, Priority: s.rank.Priority}
+	c, bid := s.contest, wire.Bid{Session: s.session, Priority: s.priority()}
 	if s.arrivals.steadySince == 0 || s.arrivals.wholeSince == 0 && (!sending.Askable || s.campaign.restUntil > s.arrivals.keyAt) {
 		bid.Priority = -signal.MaxPriority - 1 // it may answer after all, if no other will
 	} else if now.Sub(c.starvedAt) < carriedLife {
@@ -199,7 +199,7 @@ func (s *Sender) bidForVacancy(now mono.Time, sending Sending) wire.Bid {
 // challenge returns a bid against the sender on air. The delay lets word of a keyframe reach that sender's origin
 // before it has passed on a picture that the keyframe might repeat. So it yields only to a keyframe that has come.
 func (s *Sender) challenge(now mono.Time) wire.Bid {
-	c, bid := &s.campaign, wire.Bid{Session: s.session, Priority: s.rank.Priority, Against: s.contest.Epoch.Publication}
+	c, bid := &s.campaign, wire.Bid{Session: s.session, Priority: s.priority(), Against: s.contest.Epoch.Publication}
 	if s.arrivals.frameAt == 0 {
 		return bid
 	}

@@ -111,6 +111,7 @@ func (s *Sender) Deliver(now mono.Time, wall time.Time, frame *media.Frame, capt
 
 // Poll does what is due, and says what the origin must do. Call it every few milliseconds.
 func (s *Sender) Poll(now mono.Time, wall time.Time, sending Sending) Orders {
+	s.heed(sending.Choice)
 	if end := s.reviewStanding(now, sending); end != nil {
 		return Orders{End: end}
 	}
@@ -138,8 +139,8 @@ func (s *Sender) Poll(now mono.Time, wall time.Time, sending Sending) Orders {
 	if s.campaign.askingSince != 0 && s.isNamed(now) && len(s.held) == 0 && s.nextKeyframeFollows(now) {
 		orders.MayAsk, orders.Wanted = true, uint8(keyframe.All)
 	}
-	outranks, bid := s.contest.Source.Priority < s.rank.Priority, s.campaign.bid
-	if (s.rank.StandsBy || s.candidate.Aired() && outranks) && s.contest.carried(now) && (s.state != bidding || bid.Against != 0) {
+	outranks, bid := s.priorityOnAir() < s.priority(), s.campaign.bid
+	if (s.rank.StandsBy || s.candidate.Aired() && s.contest.Source.Priority < s.rank.Priority) && s.contest.carried(now) && (s.state != bidding || bid.Against != 0) {
 		orders.State, orders.Outranks = signal.StandingBy, outranks
 	}
 	orders.Trail = s.candidate.Trail()

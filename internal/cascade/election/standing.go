@@ -39,6 +39,7 @@ type standing struct {
 	outrankedSince mono.Time // zero if it is not
 	dismissedSince mono.Time // since when it has been ruled out as a standby for want of a trail, or zero
 	holdOff        hold.Off  // from displacing another, after its own frames did not reach viewers
+	choice         Choice
 	othersUntil    mono.Time // until when another sender of the stream may be connected, as far as the children have told
 }
 
@@ -106,8 +107,8 @@ func (s *Sender) displaces(now mono.Time, steadyFor time.Duration) bool {
 	if other.Sender == s.source().Sender || s.standing.holdOff.Running(now) || trailsTooFar {
 		return false
 	}
-	return !s.rank.StandsBy && (!s.candidate.Aired() || other.Priority == s.rank.Priority) ||
-		other.Priority < s.rank.Priority && steadyFor >= s.origin.timing.SteadyAfter
+	return !s.rank.StandsBy && s.priorityOnAir() <= s.priority() && (!s.candidate.Aired() || other.Priority == s.rank.Priority) ||
+		s.priorityOnAir() < s.priority() && steadyFor >= s.origin.timing.SteadyAfter
 }
 
 // reviewStanding takes a superseded sender off the air, and returns an error if its session must end.
@@ -122,7 +123,7 @@ func (s *Sender) reviewStanding(now mono.Time, sending Sending) error {
 	}
 	if s.Superseded() {
 		unseen := c.Epoch == s.airing.epoch // nobody carries what has superseded it
-		if s.starvedLately(now, s.airing.delay) {
+		if s.starvedLately(now, s.airing.delay) || s.overruled(now) {
 			st.holdOff.Fail(now)
 		}
 		if s.leaveAir(now); unseen && s.resumed {

@@ -26,11 +26,14 @@ const (
 	Publish Action = "publish"
 	Watch   Action = "watch"
 	Admin   Action = "admin"
+	Read    Action = "read"    // read all that the API and the fleet page show, and change nothing
 	Metrics Action = "metrics" // read a node's metrics, and change nothing
 )
 
-// includes holds only between the two actions of the admin listener.
-func (a Action) includes(other Action) bool { return a == other || a == Admin && other == Metrics }
+// includes holds only among the actions of the admin listener.
+func (a Action) includes(other Action) bool {
+	return a == other || a == Admin && other == Read || (a == Admin || a == Read) && other == Metrics
+}
 
 // idLength gives each token 80 random bits, so that no two are the same and each can be revoked alone.
 const idLength = 16

@@ -98,6 +98,7 @@ func (tx *Sender) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, 
 	tx.health.mainLayer.store(main.rank, main.place == 1)
 	tx.noteLimit(now, main, limits)
 	tx.noteSenders(now)
+	tx.quality.noteBytes()
 	tx.health.plannedAt.Store(int64(now))
 	share, reported := tx.link.TakeReported()
 	if tx.noteShortfall(now, main, share, reported); reported {

@@ -23,13 +23,22 @@ type quality struct {
 	repairLateness time.Duration // the most of any repair that it needed, since the last choice
 	unreported     int           // packets that have left since its latest report
 
+	bytes int64 // that have left since the last choice
+
 	// Other goroutines read these.
+	sentBytes           atomic.Int64
 	packets, lost       atomic.Int64 // lost is in thousandths of a packet
 	requested           atomic.Int64 // packets of video, each once
 	freezes, frozenTime atomic.Int64
 }
 
 const lostScale = 1000
+
+// noteBytes lets other goroutines know of the bytes that have left.
+func (q *quality) noteBytes() {
+	q.sentBytes.Add(q.bytes)
+	q.bytes = 0
+}
 
 // noteLoss weighs the latest reports by the packets that have left, since some reports go unread and others state only a share.
 func (q *quality) noteLoss(share float64) {
@@ -92,6 +101,6 @@ func (s *stream) takeUnshown() time.Duration {
 func (q *quality) load() audience.Quality {
 	return audience.Quality{
 		Packets: q.packets.Load(), Lost: max((q.lost.Load()+lostScale/2)/lostScale, q.requested.Load()),
-		Freezes: q.freezes.Load(), FrozenTime: time.Duration(q.frozenTime.Load()),
+		Bytes: q.sentBytes.Load(), Freezes: q.freezes.Load(), FrozenTime: time.Duration(q.frozenTime.Load()),
 	}
 }

@@ -85,6 +85,7 @@ func (tx *Sender) send(now mono.Time, conn outlet) {
 	}
 	tx.receiver.sent(sent.Numbered)
 	tx.quality.unreported += sent.Fresh
+	tx.quality.bytes += int64(sent.Bytes)
 	tx.repairs.budget.earn(sent.Fresh, mostRepairs)
 	tx.shard.repairDebt.earn(sent.Fresh, 0)
 	if sent.Fresh > 0 { // a client may drop a repair unseen, so that is no sign of life

@@ -11,9 +11,11 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/peers"
+	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/ops/usage"
 )
 
 const (
@@ -37,6 +39,7 @@ type Collector struct {
 	others    peers.Peers
 	register  *audience.Register
 	collector audience.Collector
+	usage     *replica.Offered[usage.Entry]
 	active    atomic.Bool
 	caughtUp  atomic.Bool
 	announced chan struct{}
@@ -44,8 +47,9 @@ type Collector struct {
 }
 
 // NewCollector makes the node answer the collecting origins.
-func NewCollector(others peers.Peers, register *audience.Register) *Collector {
+func NewCollector(others peers.Peers, register *audience.Register, ledger *replica.Set[usage.Entry]) *Collector {
 	c := &Collector{others: others, register: register, readAt: map[string]mono.Time{}, announced: make(chan struct{}, 1)}
+	c.usage = replica.ShareAndOffer(ledger, others, "usage", nil)
 	register.Announced = func() {
 		select {
 		case c.announced <- struct{}{}:
@@ -134,6 +138,7 @@ func (c *Collector) takeRound(ctx context.Context) time.Duration {
 		round[name], longest = append(round[name], counts...), max(longest, len(counts))
 	}
 	c.collector.Count(at, round)
+	c.noteRound(at, round)
 	c.readResting(ctx, began, slices.Sorted(maps.Keys(replies)))
 	return roundTime(len(replies), longest)
 }

@@ -105,6 +105,7 @@ func (c *Collector) take(records []audience.Record) {
 		records[i].Rename(fleet.GivenName) // release 0.7.0 files a namesake's share under its alias
 	}
 	c.collector.Merge(time.Now(), records)
+	c.noteRecords(records)
 }
 
 // HandOver gives the keepers that stay all that this node has counted and collected. It fails if there are some, and none has taken it.
@@ -122,5 +123,6 @@ func (c *Collector) HandOver(ctx context.Context) error {
 			return errors.New("no node that keeps them has answered")
 		}
 	}
+	c.usage.Offer(ctx, keepers(staying, 1, collectingOrigins))
 	return nil
 }

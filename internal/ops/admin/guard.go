@@ -35,7 +35,7 @@ func (c Config) guard(next, doubted http.Handler) http.Handler {
 					doubted.ServeHTTP(w, r)
 					return
 				}
-				w.Header().Set("WWW-Authenticate", `Basic realm="spillway: any user, and an admin token as the password"`)
+				w.Header().Set("WWW-Authenticate", `Basic realm="spillway: any user, and an admin or read token as the password"`)
 				signal.AsRefusal(err).Write(w)
 				return
 			}
@@ -54,11 +54,14 @@ func (h onlyHealth) Gather() ([]*dto.MetricFamily, error) {
 	}), err
 }
 
-// actionFor returns the least action that allows a request. A monitor's token reads no more than it must:
+// actionFor returns the least action that allows a request. A token reads no more than it must:
 // the fleet view names senders and their addresses, and a profile costs processor time.
 func actionFor(r *http.Request) token.Action {
-	if r.URL.Path == "/metrics" {
+	switch {
+	case r.URL.Path == "/metrics":
 		return token.Metrics
+	case (r.Method == http.MethodGet || r.Method == http.MethodHead) && !strings.HasPrefix(r.URL.Path, profiles):
+		return token.Read
 	}
 	return token.Admin
 }

@@ -51,6 +51,7 @@ type Totals struct {
 	Refusals              map[signal.Reason]int64
 	// WatchTime and FrozenTime have wrapped around so often. Read them with WatchSeconds and FrozenSeconds.
 	WatchWraps, FrozenWraps int64
+	Bytes                   int64 // of the media that viewers have been sent
 }
 
 func (t *Totals) watched() longTime { return longTime{t.WatchWraps, t.WatchTime} }
@@ -67,7 +68,7 @@ func (t *Totals) FrozenSeconds() float64 { return t.frozen().seconds() }
 
 // combine sets each counter to a function of itself and the same counter of another.
 func (t *Totals) combine(other Totals, with func(a, b int64) int64, times func(a, b longTime) longTime) {
-	t.Sessions, t.Freezes = with(t.Sessions, other.Sessions), with(t.Freezes, other.Freezes)
+	t.Sessions, t.Freezes, t.Bytes = with(t.Sessions, other.Sessions), with(t.Freezes, other.Freezes), with(t.Bytes, other.Bytes)
 	t.setWatched(times(t.watched(), other.watched()))
 	t.setFrozen(times(t.frozen(), other.frozen()))
 	t.FirstFrameTime = time.Duration(with(int64(t.FirstFrameTime), int64(other.FirstFrameTime)))

@@ -23,7 +23,7 @@ type Figures struct {
 // Broadcast is the same as operators see it.
 type Broadcast struct {
 	Name          string                  `json:"name"`
-	Since         time.Time               `json:"since"` // from when its counters run
+	Since         time.Time               `json:"since,omitzero"` // from when its counters run
 	Viewers       int                     `json:"viewers"`
 	Peak          int                     `json:"peak"`
 	PeakAt        time.Time               `json:"peak_at,omitzero"`

@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"iter"
 	"maps"
 	"math/bits"
 	"slices"
@@ -31,6 +32,20 @@ func (r *Record) take(node string, reading Share) (news bool) {
 	}
 	r.Nodes[node] = reading
 	return reading.Earlier.attempts()+reading.Current.attempts() > share.Earlier.attempts()+share.Current.attempts()
+}
+
+// Lives yields the counts that the record tells apart, each with the name of its node.
+func (r *Record) Lives() iter.Seq2[string, Life] {
+	return func(yield func(string, Life) bool) {
+		for node, share := range r.Nodes {
+			lives, _, _ := share.lives()
+			for _, life := range lives {
+				if !yield(node, life) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Weight is the record's size, in units of about 150 bytes.

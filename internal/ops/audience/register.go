@@ -2,7 +2,6 @@ package audience
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -202,31 +201,4 @@ func (r *Register) Records(now mono.Time, clock time.Time) (records []Record) {
 		records = append(records, record)
 	}
 	return records
-}
-
-// Find describes the oldest of the connected sessions that match, up to a limit, and returns how many match in all.
-// It leaves out any whose shard has not answered when the context ends.
-func (r *Register) Find(ctx context.Context, limit int, matches func(Identity) bool) (sessions []Session, total int) {
-	r.mu.Lock()
-	visits := slices.DeleteFunc(slices.Clone(r.visits), func(visit *Visit) bool { return visit.counts == nil })
-	r.mu.Unlock()
-	visits = slices.DeleteFunc(visits, func(visit *Visit) bool { return !matches(visit.whose()) })
-	total, visits = len(visits), visits[:min(len(visits), limit)]
-	type answer struct {
-		visit  *Visit
-		detail Detail
-	}
-	answers := make(chan answer, len(visits))
-	for _, visit := range visits {
-		visit.viewer.Inspect(func(detail Detail) { answers <- answer{visit, detail} })
-	}
-	for range visits {
-		select {
-		case got := <-answers:
-			sessions = append(sessions, got.visit.describe(r.Node, got.detail))
-		case <-ctx.Done():
-			return sessions, total
-		}
-	}
-	return sessions, total
 }

@@ -98,6 +98,7 @@ const (
 	Moved      End = "moved"       // the viewer ended it, having been told to open a session at another edge
 	Shed       End = "shed"        // the edge could not carry even its lowest layers
 	Revoked    End = "revoked"     // its holder or its token
+	ByOperator End = "by-operator" // through the API
 	EdgeFailed End = "edge-failed" // and no backup edge could go on with it
 	Closed     End = "closed"      // by the edge, for any other reason
 	Migrated   End = "migrated"    // it goes on at another edge, which will write its line

@@ -34,6 +34,7 @@ type Observation struct {
 
 // Quality is what an edge has added up over a viewer's stay. It only ever rises.
 type Quality struct {
+	Bytes         int64 // that it has been sent
 	Packets, Lost int64 // of those on which the viewer has reported
 	// These are worked out from the frames that were skipped or late, and so include freezes that pass between two observations.
 	Freezes    int64
@@ -65,6 +66,7 @@ type Visit struct {
 
 	mu         sync.Mutex
 	identity   Identity
+	publicID   string // empty until a list needs it
 	history    History
 	frozen     bool
 	quality    Quality // as of the latest observation
@@ -115,6 +117,7 @@ func (v *Visit) count(now mono.Time, seen Observation, watching bool, span time.
 	}
 	earlier := v.quality
 	v.quality, history.Idle = seen.Quality, seen.Idle
+	totals.Bytes += seen.Quality.Bytes - earlier.Bytes
 	history.Packets, history.Lost = history.Packets+seen.Quality.Packets-earlier.Packets, history.Lost+seen.Quality.Lost-earlier.Lost
 	if !v.frozen && seen.FrozenSince == 0 { // a freeze that is observed is counted by that
 		v.countFreezes(seen.Quality.Freezes-earlier.Freezes, seen.Quality.FrozenTime-earlier.FrozenTime)

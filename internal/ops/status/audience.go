@@ -46,14 +46,13 @@ func listRefusals[Count int64 | uint64](counts map[signal.Reason]Count) string {
 	return list(refusals)
 }
 
-// Sessions is the body of /sessions.
+// Sessions is a page of live sessions.
 type Sessions struct {
-	Sessions  []audience.Session `json:"sessions"`  // oldest first
-	Total     int                `json:"total"`     // that match, which may be more than are listed
-	Unreached []string           `json:"unreached"` // the edges that did not answer
+	Sessions []audience.Session `json:"sessions"` // oldest first
+	Page
 }
 
-// Sessions looks up the live sessions of a holder, of a broadcast, or of both.
+// Sessions returns the first page of the live sessions. An empty holder or broadcast matches all.
 func (c Client) Sessions(ctx context.Context, holder, broadcast string) (found Sessions, err error) {
 	err = c.do(ctx, http.MethodGet, "/sessions?"+url.Values{"holder": {holder}, "broadcast": {broadcast}}.Encode(), &found)
 	return found, err

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -14,6 +15,9 @@ import (
 
 	"spillway.example/spillway/internal/control/signal"
 )
+
+// API is what the addresses of the management API begin with.
+const API = "/api/v1"
 
 // clientWithin allows for a survey of a large fleet with many nodes down.
 const clientWithin = 15 * time.Second
@@ -27,20 +31,20 @@ type Client struct {
 
 // Self returns the name and state of the listener's own node.
 func (c Client) Self(ctx context.Context) (self Readiness, err error) {
-	err = c.do(ctx, http.MethodGet, "/healthz", &self)
+	err = c.request(ctx, http.MethodGet, "/healthz", nil, &self)
 	return self, err
 }
 
 // Fleet returns the fleet view.
 func (c Client) Fleet(ctx context.Context) (fleet Fleet, err error) {
-	err = c.do(ctx, http.MethodGet, "/fleet.json", &fleet)
+	err = c.do(ctx, http.MethodGet, "/fleet", &fleet)
 	return fleet, err
 }
 
 // DrainRisks returns what draining a node would take off the air, by a view that is gathered anew.
 func (c Client) DrainRisks(ctx context.Context, node string) ([]string, error) {
 	var fleet Fleet
-	err := c.do(ctx, http.MethodGet, "/fleet.json?anew", &fleet)
+	err := c.do(ctx, http.MethodGet, "/fleet?anew=true", &fleet)
 	return fleet.DrainRisks(node), err
 }
 
@@ -60,8 +64,22 @@ func (c Client) do(ctx context.Context, method, path string, answer any) error {
 	return c.send(ctx, method, path, nil, answer)
 }
 
-// send makes a request with a JSON body, unless the message is nil.
+// send calls the API. A node of release 0.7.1 has some of it at other addresses, and an upgrade begins by draining such nodes.
 func (c Client) send(ctx context.Context, method, path string, message, answer any) error {
+	err := c.request(ctx, method, API+path, message, answer)
+	if errors.Is(err, errNoAPI) {
+		if path, query, _ := strings.Cut(path, "?"); path == "/fleet" {
+			return c.request(ctx, method, strings.TrimSuffix("/fleet.json?"+query, "?"), message, answer)
+		}
+		return c.request(ctx, method, path, message, answer)
+	}
+	return err
+}
+
+var errNoAPI = errors.New("is it a node's admin listener?")
+
+// request makes one with a JSON body, unless the message is nil.
+func (c Client) request(ctx context.Context, method, path string, message, answer any) error {
 	var body bytes.Buffer
 	if message != nil {
 		if err := json.NewEncoder(&body).Encode(message); err != nil {
@@ -97,9 +115,12 @@ func (c Client) send(ctx context.Context, method, path string, message, answer a
 		var problem signal.Problem
 		isFrontDoor := response.Header.Get("Access-Control-Allow-Origin") != ""
 		if isFrontDoor || json.NewDecoder(response.Body).Decode(&problem) != nil {
-			return fmt.Errorf("%s answers %s; is it a node's admin listener?", base, response.Status)
+			return fmt.Errorf("%s answers %s; %w", base, response.Status, errNoAPI)
 		}
 		return &signal.Refusal{Reason: problem.Reason, Detail: problem.Detail}
+	}
+	if answer == nil {
+		return nil
 	}
 	return json.NewDecoder(response.Body).Decode(answer)
 }

@@ -93,6 +93,9 @@ func (f Fleet) recordingRisks(drained Node, others []Node) []string {
 }
 
 func (n Node) records(broadcast string) bool {
+	if record, ordered := n.Ordered[broadcast]; ordered {
+		return record
+	}
 	return slices.ContainsFunc(n.Records, func(pattern string) bool {
 		matches, _ := path.Match(pattern, broadcast) // its node has checked the pattern
 		return matches

@@ -11,10 +11,10 @@ import (
 
 // RevocationRequest is the body of a POST to /revocations.
 type RevocationRequest struct {
-	Holders []string `json:"holders"` // names, tokens, links that hold a token, or fingerprints
+	Holders []string `json:"holders" doc:"Names, tokens, links that hold a token, or fingerprints."`
 	Note    string   `json:"note,omitempty"`
-	Undo    bool     `json:"undo,omitempty"`
-	Seconds uint32   `json:"seconds,omitempty"` // for which the revocation lasts; zero is for ever
+	Undo    bool     `json:"undo,omitempty" doc:"Let them back in."`
+	Seconds uint32   `json:"seconds,omitempty" maximum:"4294967295" doc:"For how long it lasts. The default is for ever."`
 }
 
 // Confirmation answers that.

@@ -35,7 +35,7 @@ type Readiness struct {
 	RefusesTokens bool `json:"refuses_tokens,omitempty"`
 }
 
-// Fleet is the body of /fleet.json.
+// Fleet is the fleet view.
 type Fleet struct {
 	Time    time.Time `json:"time"`
 	Self    string    `json:"self"` // the node that gathered it
@@ -70,6 +70,8 @@ type Node struct {
 	ZoneOnly bool `json:"zone_only,omitempty"`
 	// Records has the patterns, as for path.Match, of the broadcasts that it records.
 	Records []string `json:"records,omitempty"`
+	// Ordered says of the live broadcasts whose recording an operator has started or stopped whether it records them.
+	Ordered map[string]bool `json:"ordered,omitempty"`
 	// RecordingFails says that its disk is full, failing or too slow.
 	RecordingFails bool `json:"recording_fails,omitempty"`
 	// Full is the limit for which its edge refuses newcomers now.
@@ -169,6 +171,8 @@ type Sender struct {
 	Priority         *int               `json:"priority,omitempty"`       // nil if it gave none
 	Trail            float64            `json:"trail_ms"`                 // what its trail would add to the gap, if it took over now
 	TrailUnstated    bool               `json:"trail_unstated,omitempty"` // it gives no trail=
+	NeedsTrail       bool               `json:"needs_trail,omitempty"`    // it seems to be another encoder than the one on air, and so cannot do without
+	Chosen           bool               `json:"chosen,omitempty"`         // an operator wants it on air, whatever its priority
 	Codec            string             `json:"codec"`
 	Layers           []Layer            `json:"layers"`
 	RequestsReceived uint64             `json:"requests_received"` // keyframe requests that reached the origin

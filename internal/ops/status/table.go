@@ -96,6 +96,9 @@ func (s Sender) writeRow(w io.Writer) {
 		layers = append(layers, text)
 	}
 	state := string(s.State)
+	if s.Chosen {
+		state += ", chosen"
+	}
 	if s.Priority != nil {
 		state += fmt.Sprintf(" (priority %d)", *s.Priority)
 	}

@@ -37,6 +37,7 @@ type folder struct {
 
 	publication media.PublicationName // of its latest segment
 	tracks      [hls.Renditions]trackState
+	resumes     [hls.Renditions]bool       // its next segment follows some that were left out on purpose
 	inits       [hls.Renditions]*cmaf.Init // of each rendition's latest segment
 	recent      []stored
 	found       findings
@@ -159,6 +160,11 @@ func (f *folder) store(segment *hls.Segment) error {
 		if t := f.contents.find(f.publication); t != nil {
 			last, settled = lastOf(t.segments[r]), t.settled
 		}
+		if f.resumes[r] && (last.name == "" || segment.Start > last.end+rounding) {
+			if segment = fromKeyframe(segment); segment == nil {
+				return nil
+			}
+		}
 		p, more := track.nextPiece(segment, last, settled)
 		if p == nil {
 			break
@@ -176,6 +182,7 @@ func (f *folder) store(segment *hls.Segment) error {
 		if err := f.storePiece(p, segment.Init, line); err != nil {
 			return err
 		}
+		f.resumes[r] = false
 		if track.interval, track.awaitsKeyframe, track.cause = p.interval, p.awaitsKeyframe, ""; !more {
 			break
 		}

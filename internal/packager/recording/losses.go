@@ -159,6 +159,9 @@ func (f *folder) noteGap(s *stored, last stored) error {
 	}
 	h := s.holeAfter(last, cmp.Or(track.cause, hls.ErrMissed.Error()))
 	switch {
+	case f.resumes[s.rendition]:
+		s.after = last.end
+		return nil
 	case track.wrote:
 		return f.noteHole(s.publication, h) // it has been counted
 	case track.stoppedBefore: // the tracks that ran show what was lost meanwhile

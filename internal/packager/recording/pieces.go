@@ -112,3 +112,19 @@ func (p *piece) measure(segment *hls.Segment, frames []hls.Frame, settled media.
 	}
 	return len(frames), false
 }
+
+// fromKeyframe returns a segment without the frames before its first keyframe, or nil if it has none.
+func fromKeyframe(segment *hls.Segment) *hls.Segment {
+	first := slices.IndexFunc(segment.Frames, func(f hls.Frame) bool { return f.Key })
+	if segment.Independent {
+		return segment
+	} else if first < 0 {
+		return nil
+	}
+	part := *segment
+	samples, _ := segment.Init.Samples(segment.Data, 0, never) // the packager has just made it
+	part.Frames, part.Start, part.Independent, part.AfterPause = segment.Frames[first:], segment.Frames[first].Position, true, false
+	part.Name, part.Data = fmt.Sprint(strings.TrimSuffix(segment.Name, ".m4s"), "-from", part.Start, ".m4s"), segment.Init.Fit(samples[first:], part.Start, part.End)
+	part.Idle = min(part.Idle, part.End-part.Start-1)
+	return &part
+}

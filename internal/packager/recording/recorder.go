@@ -229,6 +229,18 @@ func (r *Recorder) countLoss(counter *uint64, count int, id media.StreamID, why 
 	}
 }
 
+// Resume says that the stream's segments have been left out on purpose. Each rendition goes on at its next keyframe, as after a pause.
+func (r *Recorder) Resume(id media.StreamID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.enqueue(id, job{do: func(f *folder) error {
+		for rendition := range f.resumes {
+			f.resumes[rendition] = true
+		}
+		return nil
+	}})
+}
+
 // End says that a stream has no more segments for now, and whether its sender is known to have left.
 func (r *Recorder) End(id media.StreamID, senderLeft bool) {
 	r.mu.Lock()

@@ -46,7 +46,7 @@ let released = Promise.resolve();
  */
 async function call(path, method) {
   // A browser will not fetch relative to an address that has credentials in it.
-  const response = await fetch(location.origin + path, { method, signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const response = await fetch(`${location.origin}/api/v1${path}`, { method, signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (!response.ok) throw await Refusal.read(response);
   return response;
 }
@@ -55,7 +55,7 @@ async function refresh() {
   const late = setTimeout(() => showOutOfDate('it has been asked, and is silent'), LATE_MS);
   try {
     /** @type {Fleet} */
-    const fleet = await call('/fleet.json', 'GET').then((response) => response.json()).finally(() => clearTimeout(late));
+    const fleet = await call('/fleet', 'GET').then((response) => response.json()).finally(() => clearTimeout(late));
     await released;
     view = model.update(fleet);
     showFigures(view, fleet);

@@ -1,4 +1,4 @@
-// The shape of /fleet.json, as package status defines it. Go writes an empty list or map as null.
+// The shape of /api/v1/fleet, as package status defines it. Go writes an empty list or map as null.
 
 /**
  * @typedef {object} Fleet

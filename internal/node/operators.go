@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/replica"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/ops/admin"
+	"spillway.example/spillway/internal/ops/api"
+	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/ops/usage"
+)
+
+// operators returns the handler of the admin listener.
+func (n *Node) operators(tokens token.Verifier) http.Handler {
+	config := admin.Config{
+		Peers: n.peers(), Collector: n.collector, Revocations: n.revocations, Loopback: n.plan.admin.Addr().IsLoopback(), Tokens: tokens,
+		State: n.state, InService: n.inService, Stuck: n.stuck, Report: n.report, Drain: func() { n.Drain() }, Metrics: metrics{n},
+		EndViewer: func(ctx context.Context, session string) error {
+			return n.edge.Expel(ctx, session, audience.ByOperator)
+		},
+	}
+	if config.Orders = n.followOrders(); n.packager != nil {
+		config.MakePicture = n.packager.Picture
+	}
+	service := admin.New(config)
+	return service.Handler(api.New(service))
+}
+
+func (p *plan) readAdminCertificate() (err error) {
+	if (p.AdminCert == "") != (p.AdminKey == "") {
+		return errors.New("--admin-cert and --admin-key need each other, and one is empty")
+	}
+	if p.AdminCert != "" {
+		p.adminCertificate, err = frontdoor.LoadCertificate(p.AdminCert, p.AdminKey)
+	}
+	return err
+}
+
+// openUsage reads the ledger of what broadcasts have used. A damaged one may be the only copy, so it is not begun again.
+func (n *Node) openUsage() (err error) {
+	if n.usage, err = replica.Open(n.plan.statePath("usage.log"), usage.Rules); err != nil {
+		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the origins' usage", err)
+	}
+	n.closeState(n.usage.Close)
+	return nil
+}
+
+func (n *Node) usageWarnings() []string {
+	if err := n.usage.Problem(); err != nil {
+		return []string{"it cannot write the broadcasts' usage to disk: " + err.Error()}
+	}
+	return nil
+}

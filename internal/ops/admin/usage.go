@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/ops/status"
+	"spillway.example/spillway/internal/ops/usage"
+)
+
+// The nodes that keep the audience's records note in their ledger each reading that they take, so that needs no calls of its own.
+// They offer each other the ledger only for the sake of older entries, which a keeper with a new disk lacks.
+const saveUsageEvery, offerUsageEvery = 2 * time.Second, time.Minute
+
+func (c *Collector) noteRound(at time.Time, round map[string][]audience.Counts) {
+	for node, all := range round {
+		for _, counts := range all {
+			usage.Note(c.usage.Set, at.Unix(), counts.Broadcast, node, audience.Life{Epoch: counts.Epoch, Totals: counts.Totals})
+			for _, o := range counts.Inherited {
+				usage.Note(c.usage.Set, at.Unix(), counts.Broadcast, o.Node, audience.Life{Epoch: o.Epoch, Totals: audience.Totals{Sessions: o.Sessions}})
+			}
+		}
+	}
+}
+
+func (c *Collector) noteRecords(records []audience.Record) {
+	for _, record := range records {
+		for node, life := range record.Lives() {
+			usage.Note(c.usage.Set, record.UsedAt, record.Broadcast, node, life)
+		}
+	}
+}
+
+// KeepUsage saves the node's ledger, and has the keepers copy what they lack of it, until the context ends.
+func (c *Collector) KeepUsage(ctx context.Context) {
+	for saves, offers := time.Tick(saveUsageEvery), time.Tick(offerUsageEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-saves:
+			_ = c.usage.Save() // the node's report has the problem, and the next pass tries again
+		case <-offers:
+			c.usage.Offer(ctx, keepers(c.others.Members().Alive, leastKeepers, collectingOrigins))
+		}
+	}
+}
+
+// Usage returns every broadcast's, by name. It is on this node's disk first, so no restart takes back what has been read.
+func (c *Collector) Usage(ctx context.Context) (all []status.Usage, unreached []string, err error) {
+	asked := slices.Concat(c.others.Running(fleet.Origin), keepers(c.others.Members().Alive, leastKeepers, 0))
+	slices.Sort(asked)
+	unreached = c.usage.PullAll(ctx, slices.Compact(asked))
+	all = usage.Sum(c.usage.All())
+	if err := c.usage.Save(); err != nil {
+		return nil, nil, signal.Refuse(signal.Unavailable, "this node cannot write the usage to its disk, so ask another: %v", err)
+	}
+	return all, unreached, nil
+}

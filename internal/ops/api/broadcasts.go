@@ -1,0 +1,100 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/ops/status"
+)
+
+type listQuery struct {
+	OfBroadcast
+	Paging
+}
+
+type broadcastList struct {
+	Broadcasts []status.Broadcast `json:"broadcasts"`
+	status.Page
+}
+
+type streamList struct {
+	Streams []status.Stream `json:"streams"`
+	status.Page
+}
+
+type senderList struct {
+	Senders []status.Sender `json:"senders"`
+	status.Page
+}
+
+type usageList struct {
+	Usage []status.Usage `json:"usage"`
+	status.Page
+}
+
+func (a *api) addBroadcasts() {
+	add(a, huma.Operation{
+		OperationID: "list-broadcasts", Method: http.MethodGet, Path: "/broadcasts", Summary: "List the broadcasts",
+		Description: "They have a sender, or have had a viewer in the last 6 hours.",
+	}, a.listBroadcasts)
+	add(a, huma.Operation{
+		OperationID: "get-broadcast", Method: http.MethodGet, Path: "/broadcasts/{broadcast}", Summary: "Get one broadcast's figures, with its trend",
+	}, a.getBroadcast)
+	add(a, huma.Operation{OperationID: "list-streams", Method: http.MethodGet, Path: "/streams", Summary: "List the streams that have a sender"}, a.listStreams)
+	add(a, huma.Operation{OperationID: "list-senders", Method: http.MethodGet, Path: "/senders", Summary: "List the senders, on air or not"}, a.listSenders)
+	add(a, huma.Operation{
+		OperationID: "list-usage", Method: http.MethodGet, Path: "/usage", Summary: "List each broadcast's bytes and watch time",
+		Description: "They only rise, through any restart, and are kept for 400 days. Bill a period by the difference of two readings.",
+	}, a.listUsage)
+}
+
+func (a *api) listBroadcasts(_ context.Context, in *Paging) (list broadcastList, _ error) {
+	view := a.fleet.Fleet(false)
+	if view.CountedBy == "" {
+		return list, signal.Refuse(signal.Unavailable, "origins count the audience, and none has answered with a count")
+	}
+	list.Broadcasts, list.Page = pageOf(view.AllBroadcasts(), func(b status.Broadcast) string { return b.Name }, *in, view.Unreached("origin", "edge"))
+	return list, nil
+}
+
+func (a *api) getBroadcast(ctx context.Context, in *InBroadcast) (audience.Broadcast, error) {
+	name := string(in.Broadcast)
+	found, _, err := a.fleet.Collector.Fleet(ctx, audience.Query{Broadcast: name})
+	if err != nil || len(found) > 0 {
+		return append(found, audience.Broadcast{})[0], err
+	}
+	if len(a.fleet.Fleet(false).Streams(name)) > 0 {
+		return audience.Figures{Broadcast: name}.Describe(), nil
+	}
+	return audience.Broadcast{}, signal.Refuse(signal.NotFound, "nobody sends %q, or has lately tried to watch it", name)
+}
+
+func (a *api) listStreams(_ context.Context, in *listQuery) (list streamList, _ error) {
+	view := a.fleet.Fleet(false)
+	key := func(s status.Stream) string { return s.Broadcast + "/" + s.Name }
+	list.Streams, list.Page = pageOf(view.Streams(string(in.Broadcast)), key, in.Paging, view.Unreached("origin"))
+	return list, nil
+}
+
+func (a *api) listSenders(_ context.Context, in *listQuery) (list senderList, _ error) {
+	view := a.fleet.Fleet(false)
+	senders := slices.DeleteFunc(slices.Clone(view.Senders), func(s status.Sender) bool { return in.Broadcast != "" && s.Broadcast != string(in.Broadcast) })
+	key := func(s status.Sender) string {
+		return strings.Join([]string{s.Broadcast, s.Stream, s.Origin, s.Address}, "/")
+	}
+	list.Senders, list.Page = pageOf(senders, key, in.Paging, view.Unreached("origin"))
+	return list, nil
+}
+
+func (a *api) listUsage(ctx context.Context, in *listQuery) (list usageList, _ error) {
+	all, unreached, err := a.fleet.Collector.Usage(ctx)
+	all = slices.DeleteFunc(all, func(u status.Usage) bool { return in.Broadcast != "" && u.Broadcast != string(in.Broadcast) })
+	list.Usage, list.Page = pageOf(all, func(u status.Usage) string { return u.Broadcast }, in.Paging, unreached)
+	return list, err
+}

@@ -1,0 +1,155 @@
+// Package orders keeps what operators have asked of streams while the fleet runs: which sender is to be on air, and what is recorded.
+//
+// An order is a wanted state. Origins and packagers keep all orders on disk, and every holder offers them to those nodes again and again.
+// So a node that was cut off or has lost its disk catches up. Of two orders about one thing the later holds. See journal/api.md.
+package orders
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/peers"
+	"spillway.example/spillway/internal/control/replica"
+	"spillway.example/spillway/internal/control/signal"
+)
+
+const (
+	// offerEvery is well within the time for which a returning sender must be steady before it takes its stream back.
+	offerEvery = 2 * time.Second
+	// withdrawnLife is how long a node may be away, and not bring back an order that was withdrawn.
+	withdrawnLife = 30 * 24 * time.Hour
+	maxOrders     = 10_000
+)
+
+// Subject is what an order is about: a stream's senders, or without a Stream the recording of a broadcast.
+type Subject struct {
+	Broadcast string `json:"broadcast"`
+	Stream    string `json:"stream,omitempty"`
+}
+
+func (s Subject) key() string { return s.Broadcast + "/" + s.Stream }
+
+// Order is the latest word on a Subject.
+type Order struct {
+	Subject
+	Priority  int  `json:"priority,omitempty"` // of the sender that is to be on air
+	Record    bool `json:"record,omitempty"`
+	Withdrawn bool `json:"withdrawn,omitempty"` // priorities or flags decide again
+
+	Stamp int64  `json:"stamp"` // milliseconds since 1970, and above that of any order which its node had heard of
+	By    string `json:"by"`    // that node
+}
+
+// Rules describe the orders to package replica.
+var Rules = replica.Rules[Order]{
+	Key: Order.key,
+	Merge: func(a, b Order) Order {
+		if cmp.Or(cmp.Compare(a.Stamp, b.Stamp), strings.Compare(fmt.Sprint(a), fmt.Sprint(b))) < 0 {
+			return b
+		}
+		return a
+	},
+	Expires: func(o Order) (at time.Time) {
+		if o.Withdrawn {
+			at = time.UnixMilli(o.Stamp).Add(withdrawnLife)
+		}
+		return at
+	},
+}
+
+// Book is one node's copy of the orders.
+type Book struct {
+	peers peers.Peers
+	set   *replica.Offered[Order]
+	obey  func([]Order)
+
+	obeying sync.Mutex // so that the last call of obey has the latest orders
+	giving  sync.Mutex
+}
+
+// Open makes the node answer for its orders. It calls obey with all of them, now and whenever they change.
+func Open(set *replica.Set[Order], p peers.Peers, obey func([]Order)) *Book {
+	b := &Book{peers: p, obey: obey}
+	b.set = replica.ShareAndOffer(set, p, "orders", b.changed)
+	b.changed(nil)
+	return b
+}
+
+func (b *Book) changed([]Order) {
+	b.obeying.Lock()
+	defer b.obeying.Unlock()
+	b.obey(b.set.All())
+}
+
+// keepers names the nodes that may have to obey.
+func (b *Book) keepers() []string {
+	names := slices.Concat(b.peers.Running(fleet.Origin), b.peers.Running(fleet.Packager))
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Run offers the node's orders to the others, until the context ends.
+func (b *Book) Run(ctx context.Context) {
+	for ticks := time.Tick(offerEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if !b.set.Empty() {
+			b.set.Offer(ctx, b.keepers())
+			_ = b.set.Save() // the next pass tries again
+		}
+	}
+}
+
+// Read returns the order about a subject, which is a withdrawn one if there is none, and the nodes that may know of a later one.
+func (b *Book) Read(ctx context.Context, subject Subject) (order Order, unreached []string) {
+	unreached = b.set.PullAll(ctx, b.keepers())
+	order, found := b.set.Get(subject.key())
+	order.Withdrawn = order.Withdrawn || !found
+	return order, unreached
+}
+
+// Give returns once an order is in force and saved at all of some nodes. It changes nothing if one of those is silent from the start,
+// as one of release 0.7.1 is. It returns the other origins and packagers that do not have the order yet.
+func (b *Book) Give(ctx context.Context, order Order, needed []string) (unreached []string, err error) {
+	among := func(silent []string) string {
+		return strings.Join(slices.DeleteFunc(slices.Clone(needed), func(node string) bool { return !slices.Contains(silent, node) }), ", ")
+	}
+	_, unreached = b.Read(ctx, order.Subject)
+	if silent := among(unreached); silent != "" {
+		return nil, signal.Refuse(signal.Unavailable, "nothing was changed, because these nodes do not answer, or are of release 0.7.1: %.200s", silent)
+	}
+	if err := b.stamp(ctx, order); err != nil {
+		return nil, err
+	}
+	heard := slices.DeleteFunc(b.keepers(), func(node string) bool { return slices.Contains(unreached, node) })
+	kept := b.set.Offer(ctx, heard)
+	unreached = slices.DeleteFunc(b.keepers(), func(node string) bool { return kept[node] })
+	if silent := among(unreached); silent != "" || len(unreached) == len(b.keepers()) {
+		return nil, signal.Refuse(signal.Unavailable, "the order may be in force, but these nodes have not saved it, so send it again: %.200s", strings.Join(unreached, ", "))
+	}
+	return unreached, nil
+}
+
+// stamp makes an order the latest in the node's own copy.
+func (b *Book) stamp(ctx context.Context, order Order) error {
+	b.giving.Lock()
+	defer b.giving.Unlock()
+	last, known := b.set.Get(order.key())
+	if ctx.Err() != nil { // its client has given up, and may have sent a later one
+		return ctx.Err()
+	} else if !known && !order.Withdrawn && b.set.Version().Records >= maxOrders {
+		return signal.Refuse(signal.TooLarge, "nothing was changed, because the fleet has its limit of %d orders; one that is withdrawn counts for 30 days", maxOrders)
+	}
+	order.Stamp, order.By = max(time.Now().UnixMilli(), last.Stamp+1), b.peers.Name
+	b.changed(b.set.Merge(order))
+	return nil
+}
