@@ -125,7 +125,7 @@ func TestTheAPIRefusesBadInputClearly(t *testing.T) {
 			{onAir, `{"priority": "1"}`, signal.BadRequest, "priority"},
 			{onAir, `{"priority": 1} {"priority": 2}`, signal.BadRequest, "body"},
 			{onAir, "\ufeff" + `{"priority": 1}`, signal.NotLive, "no working sender"},
-			{"PUT /broadcasts/cup/recording", `{"recrod": true}`, signal.BadRequest, "recrod"},
+			{"PUT /broadcasts/cup/recording", `{"start": true}`, signal.BadRequest, "start"},
 			{"PUT /broadcasts/cup/recording", `{"record": true}`, signal.Unavailable, "--record"},
 			{"POST /revocations", `{"holders": ["` + strings.Repeat("a", 1<<20) + `"]}`, signal.TooLarge, "large"},
 		} {
@@ -226,7 +226,10 @@ func TestAReadTokenChangesNothingAndTravelsByTLS(t *testing.T) {
 			r := testkit.Must(http.NewRequestWithContext(t.Context(), method, strings.Replace(n.adminURL(), "http", "https", 1)+path, nil))
 			r.Host = "solo.example"
 			r.Header.Set("Authorization", "Bearer "+c.tokenFor("dashboard", token.Read))
-			reply := testkit.Must(transport.RoundTrip(r))
+			reply, err := transport.RoundTrip(r)
+			if err != nil {
+				t.Fatal(err)
+			}
 			if reply.Body.Close(); reply.StatusCode != want {
 				t.Errorf("%s gets %s", request, reply.Status)
 			}
