@@ -13,6 +13,7 @@ require (
 	github.com/asticode/go-astits v1.17.0
 	github.com/bluenviron/gortmplib v1.0.1
 	github.com/bluenviron/mediacommon/v2 v2.11.0
+	github.com/cilium/ebpf v0.22.0
 	github.com/danielgtaylor/huma/v2 v2.40.0
 	github.com/datarhei/gosrt v0.17.0
 	github.com/evanw/esbuild v0.28.2

@@ -124,6 +124,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Feedback is read where the kernel puts it, in place, between naps](feedback-path.md)
 - [A busy edge's shards read the feed](feed-on-the-shard.md)
 - [Sending through a packet ring](packet-ring.md)
+- [A zero-copy send ring](zero-copy-ring.md)
 - [What a join costs](join-cost.md)
 - [Saving sends only when the processor is short](short-tick-and-padding.md)
 - [Relays and origins on many cores](relays-on-many-cores.md)

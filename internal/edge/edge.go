@@ -100,7 +100,7 @@ func New(config Config) *Edge {
 	e.control.controller.Stated = overload.Stated{Bitrate: float64(config.Bitrate), Packets: float64(config.Packets), NoDoor: config.NoDoor}
 	e.control.controller.LowersWhenFull, e.control.seatBitrate = config.LowersWhenFull, float64(config.SeatBitrate)
 	e.control.senders = sender.Shared{
-		Source: &e.Source, Tariff: sender.Tariff{LeastCharge: config.Endpoint.LeastCharge(), Exact: config.Bitrate > 0}, Stated: e.control.controller.Stated,
+		Source: &e.Source, Tariff: sender.Tariff{LeastCharge: config.Endpoint.LeastCharge(), Exact: config.Bitrate > 0, Unpadded: config.Endpoint.HasRings()}, Stated: e.control.controller.Stated,
 		JoinsWait: config.Joins.Backlogged, BookExtra: e.ledger.bookExtra, OlderNodes: config.OlderNodes,
 	}
 	e.control.init(shards)

@@ -22,7 +22,11 @@ func (n *Node) askCard() error {
 
 // seatsFor returns the seats of the node's edge, if that has so many shards.
 func (n *Node) seatsFor(shards int) int {
-	seats := edge.DefaultSeats(shards, n.plan.Unsegmented || n.card.Unsegmented)
+	unsegmented := n.plan.Unsegmented || n.card.Unsegmented
+	if n.rings != nil {
+		unsegmented = !n.rings.ZeroCopy()
+	}
+	seats := edge.DefaultSeats(shards, unsegmented)
 	if n.plan.lowersWhenFull() { // a viewer of the lowest layers costs about half as much
 		seats *= 2
 	}
@@ -35,7 +39,9 @@ func (n *Node) reportCard() {
 		return
 	}
 	n.log.Info("host check", "card", n.card.String(), "seats", n.Seats())
-	if n.plan.Seats == 0 {
+	if n.rings != nil {
+		n.advice = append(n.advice, n.rings.Advice()...)
+	} else if n.plan.Seats == 0 {
 		n.advice = append(n.advice, n.card.Advice(n.Seats())...)
 	}
 }

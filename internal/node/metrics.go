@@ -71,6 +71,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	if n.endpoint != nil {
 		s.endpoint(n.endpoint.Stats())
+		s.rings(n.rings)
 	}
 	var onAir []string
 	if n.edge != nil {

@@ -34,6 +34,7 @@ import (
 	"spillway.example/spillway/internal/ops/webhook"
 	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/gcm"
+	"spillway.example/spillway/internal/rtc/xdp"
 )
 
 // closeWithin is how long requests under way get to finish when the node stops.
@@ -73,6 +74,7 @@ type Node struct {
 
 	queueDrops  hostcheck.QueueDrops
 	card        hostcheck.Card
+	rings       *xdp.Card // nil without --xdp
 	remoteLoads remoteLoads
 
 	failed  chan error
@@ -122,7 +124,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{
-		n.listen, n.lockState, n.openTokenKeys, n.askCard, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.readOrders, n.acceptSignOffs, n.startRoles, n.openWebhooks,
+		n.listen, n.lockState, n.openTokenKeys, n.askCard, n.openRings, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.readOrders, n.acceptSignOffs, n.startRoles, n.openWebhooks,
 		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.startMessages,
 		n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
 	} {

@@ -54,13 +54,20 @@ func PlayOnCard(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	device, err := card.Open(queuesPerCore*s.Fleet.EdgeCores, !o.Run.NoOffload)
+	cores := s.Fleet.Edges * s.Fleet.EdgeCores
+	device, err := card.Open(queuesPerCore*cores, !o.Run.NoOffload)
 	if err != nil {
 		return err
 	}
 	defer device.Close()
+	nat := run.NAT{Inside: card.Inside, Outside: card.Outside}
+	if o.Run.Ring {
+		if nat.XDP, err = card.Name, device.AddRings(cores); err != nil {
+			return err
+		}
+	}
 	t := &Trial{Name: o.Bench.name(o.Run, o.Round)}
-	err = o.Bench.measure(ctx, o.Run, o.Round, run.NAT{Inside: card.Inside, Outside: card.Outside}, t)
+	err = o.Bench.measure(ctx, o.Run, o.Round, nat, t)
 	if err := cmp.Or(err, device.Check()); err != nil {
 		t.Void = append(t.Void, err.Error())
 	}

@@ -32,6 +32,7 @@ var (
 	tenfold   = runSpec{Scenario: "overload/processor-10x"}
 	scaling   = runSpec{Scenario: "bench/cores"}
 	crowd     = runSpec{Scenario: "bench/crowd"}
+	survivor  = runSpec{Scenario: "bench/survivor"}
 	soak      = runSpec{Scenario: "bench/soak", Elastic: true}
 )
 
@@ -133,6 +134,13 @@ var extras = []row{
 	{name: "unsegmented", about: "Gbit/s per core used, by an edge that sends packet by packet", cells: []cell{
 		read("", runSpec{Scenario: "bench/unsegmented", Elastic: true}, "gbit_per_core", Number),
 	}},
+	{name: "ring", about: "Processor time for a viewer of the mix in each second, by the stand-in for a zero-copy ring and by the stand-in card", cells: []cell{
+		costOf(cost.overRing()), costOf(cost.overCard()), read("ratio", cost.overRing(), "viewer_cost", Times).against(cost.overCard()),
+	}},
+	{name: "surge-ring", about: "One edge core in a surge, on the stand-in for a zero-copy ring", cells: carriedCells(survivor.sized(2500, 0).overRing(), 2500)},
+	{name: "surge-card-off", about: "The same on the stand-in card without offload", cells: carriedCells(survivor.sized(600, 0).overCard().withoutOffload(), 600)},
+	{name: "headline-ring", about: "The headline on the stand-in for a zero-copy ring", cells: carriedCells(tidewater.sized(10000, 0).overRing(), 2000)},
+	{name: "headline-card-off", about: "The headline on the stand-in card without offload", cells: carriedCells(tidewater.sized(2400, 0).overCard().withoutOffload(), 480)},
 	{name: "relay", about: "Children per core used by a relay, each taking all layers of the four Tidewater streams", cells: []cell{
 		read("", runSpec{Scenario: "bench/relay"}, "children_per_core", Count),
 	}},
@@ -158,6 +166,16 @@ const (
 
 func onAndOff(r runSpec, figure string) []cell {
 	return []cell{read("on", r, figure, Number), read("off", r.withoutOffload(), figure, Number)}
+}
+
+// carriedCells say whether each core carries so many viewers.
+func carriedCells(r runSpec, viewers float64) []cell {
+	return []cell{
+		read("per core", r, "clean_per_core", Count).atLeast(viewers * cleanShare),
+		read("clean", r, "clean", Share).atLeast(cleanShare),
+		read("delay p99", r, "delay_p99", Milliseconds).atMost(100),
+		read("first frame p99", r, "first_frame_p99", Milliseconds).atMost(500),
+	}
 }
 
 func costOf(r runSpec) cell  { return read(r.path(), r, "viewer_cost", Microseconds) }

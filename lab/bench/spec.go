@@ -31,6 +31,7 @@ type runSpec struct {
 	Cores     int  // for the edge; zero is the scenario's. If set, the run is not scaled
 	Card      bool // viewers' media passes the stand-in card
 	NoOffload bool // the viewers' sockets lack UDP_GRO, and the card does not segment
+	Ring      bool // the edges send by the card's rings; they must be built with the tag standin
 	HTTPS     bool
 	Elastic   bool // it can last as long as the user says
 }
@@ -38,6 +39,7 @@ type runSpec struct {
 func (r runSpec) withoutOffload() runSpec { r.NoOffload = true; return r }
 func (r runSpec) overHTTPS() runSpec      { r.HTTPS = true; return r }
 func (r runSpec) overCard() runSpec       { r.Card = true; return r }
+func (r runSpec) overRing() runSpec       { r.Card, r.Ring = true, true; return r }
 
 func (r runSpec) sized(viewers, cores int) runSpec { r.Viewers, r.Cores = viewers, cores; return r }
 
@@ -52,6 +54,9 @@ func (r runSpec) on(s server) runSpec {
 // path names the way that the run's media takes.
 func (r runSpec) path() string {
 	offload := map[bool]string{false: "on", true: "off"}[r.NoOffload]
+	if r.Ring {
+		return "ring"
+	}
 	if r.Card {
 		return "card " + offload
 	}
@@ -71,6 +76,9 @@ func (b *bench) name(r runSpec, round int) string {
 	}
 	if r.Card {
 		name += "-card"
+	}
+	if r.Ring {
+		name += "-ring"
 	}
 	if r.NoOffload {
 		name += "-off"

@@ -107,6 +107,9 @@ func (f *fleet) start(ctx context.Context, s *scenario.Scenario, local Local) er
 		}
 		if nat := local.NAT; nat.Inside.IsValid() && n.Role == string(scenario.Edge) {
 			n.Argv = append(n.Argv, fmt.Sprintf("--media=%v:%d", nat.Inside, n.Media.Port()), "--announce="+nat.Outside.String())
+			if nat.XDP != "" {
+				n.Argv = append(n.Argv, "--xdp="+nat.XDP)
+			}
 		}
 		f.nodes[n.Name].shiftClock(s.Fleet.Clocks[n.Name])
 	}

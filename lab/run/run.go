@@ -65,7 +65,10 @@ type Local struct {
 func (l Local) logPath(node string) string { return filepath.Join(l.Logs, node+".log") }
 
 // NAT is an address that nodes bind, and the one by which viewers reach it.
-type NAT struct{ Inside, Outside netip.Addr }
+type NAT struct {
+	Inside, Outside netip.Addr
+	XDP             string // the edges' --xdp, if any
+}
 
 // Whole starts a fleet, plays the scenario on it and returns the record.
 // If the machine is too small to pin the edges, it says so and runs them unpinned.

@@ -5,3 +5,5 @@ package prefetch
 import "unsafe"
 
 func fetch(unsafe.Pointer, uintptr) {}
+
+func own(unsafe.Pointer, uintptr) {}

@@ -15,6 +15,9 @@ func Slice[T any](s []T) {
 	fetch(unsafe.Pointer(unsafe.SliceData(s)), uintptr(len(s))*unsafe.Sizeof(element))
 }
 
+// ForWriting fetches bytes that are about to be overwritten, and that another core or a device has read last.
+func ForWriting(b []byte) { own(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
+
 // Until fetches a struct up to the start of one of its fields.
 func Until[T, F any](p *T, field *F) {
 	fetch(unsafe.Pointer(p), uintptr(unsafe.Pointer(field))-uintptr(unsafe.Pointer(p)))

@@ -13,6 +13,21 @@ import (
 // but is skipped where users may not make namespaces, or ip(8) is missing.
 func OwnNetwork(t *testing.T, setUp string) (inside bool) {
 	t.Helper()
+	return inNamespaces(t, setUp, &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
+	})
+}
+
+// PrivilegedNetwork is OwnNetwork for a test that needs the machine's own root. It is skipped for other users.
+func PrivilegedNetwork(t *testing.T, setUp string) (inside bool) {
+	t.Helper()
+	return inNamespaces(t, setUp, &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET})
+}
+
+func inNamespaces(t *testing.T, setUp string, namespaces *syscall.SysProcAttr) (inside bool) {
+	t.Helper()
 	const marker = "SPILLWAY_TEST_NETWORK"
 	if os.Getenv(marker) != "" {
 		return true
@@ -20,11 +35,7 @@ func OwnNetwork(t *testing.T, setUp string) (inside bool) {
 	isolated := func(script string, args ...string) ([]byte, error) {
 		cmd := exec.CommandContext(t.Context(), "sh", append([]string{"-ec", "PATH=$PATH:/usr/sbin:/sbin; ip link set lo up\n" + script}, args...)...)
 		cmd.Env = append(os.Environ(), marker+"=1")
-		cmd.SysProcAttr = &syscall.SysProcAttr{
-			Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET,
-			UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}},
-			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}},
-		}
+		cmd.SysProcAttr = namespaces
 		return cmd.CombinedOutput()
 	}
 	if output, err := isolated(""); err != nil {

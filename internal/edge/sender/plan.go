@@ -143,7 +143,7 @@ func (tx *Sender) fallCanWait(now mono.Time, s *stream) bool {
 // padding returns how much the viewer's packets may be padded to save sends.
 func (tx *Sender) padding(now mono.Time) egress.Padding {
 	switch {
-	case !tx.shared.Decided().Pad:
+	case !tx.shared.Decided().Pad || tx.shared.Tariff.Unpadded:
 		return egress.PadNothing
 	case tx.demand.lowered() > 0 && tx.link.Roomy(now):
 		return egress.PadFreely

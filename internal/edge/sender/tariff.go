@@ -15,6 +15,8 @@ type Tariff struct {
 	LeastCharge int // bytes a packet
 	// Exact says that the path's bitrate is stated. Padding then stops before that is full, and large packets make up for small ones.
 	Exact bool
+	// Unpadded says that the port sends by rings, where padding would save nothing.
+	Unpadded bool
 }
 
 // Track returns a track's rate and a rise of so many bit/s.
@@ -28,7 +30,9 @@ func (c Tariff) payload(payload, packets float64) overload.Rate {
 	if c.Exact {
 		return rate
 	}
-	rate.Bits += paddingShare * payload
+	if !c.Unpadded {
+		rate.Bits += paddingShare * payload
+	}
 	return c.Session(rate)
 }
 

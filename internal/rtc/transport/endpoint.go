@@ -15,6 +15,7 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/rtc/udp"
+	"spillway.example/spillway/internal/rtc/xdp"
 )
 
 // ErrClosed is returned by an endpoint that has been closed.
@@ -29,6 +30,7 @@ type Config struct {
 	Announce    []netip.Addr   // where peers are told to send; Addr's own if empty
 	Shards      int            // one per core if zero
 	Unsegmented bool           // send packet by packet, even if the kernel takes trains
+	Card        *xdp.Card      // if it is set, RTP leaves by its rings where it can; it must outlive the endpoint
 	TrueSizes   bool           // the path's packets have a stated limit of their own, so LeastCharge does not apply
 	PoolsSizes  bool           // its bitrate is stated, so LeastCharge applies to the mean of a few datagrams, and not to each
 	Spool       bool           // a shard that is behind keeps datagrams in memory; for a port that has only senders
@@ -47,6 +49,7 @@ type Endpoint struct {
 	trueSizes      bool
 	poolsSizes     bool
 	spools         bool
+	hasRings       bool
 	tcp            net.Listener
 	running        sync.WaitGroup
 	chore          atomic.Pointer[func()]
@@ -77,7 +80,7 @@ func listen(config Config) (*Endpoint, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Endpoint{trueSizes: config.TrueSizes, poolsSizes: config.PoolsSizes, spools: config.Spool, identity: identity, newID: config.NewID}
+	e := &Endpoint{trueSizes: config.TrueSizes, poolsSizes: config.PoolsSizes, spools: config.Spool, hasRings: config.Card != nil, identity: identity, newID: config.NewID}
 	if e.newID == nil {
 		e.newID = rand.Text
 	}
@@ -86,8 +89,8 @@ func listen(config Config) (*Endpoint, error) {
 		return nil, err
 	}
 	addr := netip.AddrPortFrom(config.Addr.Addr(), e.tcp.Addr().(*net.TCPAddr).AddrPort().Port())
-	for range config.shardCount() {
-		socket, err := udp.Listen(addr, udp.Options{ReusePort: true, Unsegmented: config.Unsegmented, Host: config.Host, Log: config.Log})
+	for shard := range config.shardCount() {
+		socket, err := udp.Listen(addr, udp.Options{ReusePort: true, Unsegmented: config.Unsegmented, Ring: config.Card.Ring(shard), Host: config.Host, Log: config.Log})
 		if err != nil {
 			return nil, errors.Join(err, e.Close())
 		}

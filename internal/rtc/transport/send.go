@@ -18,7 +18,7 @@ func (c *Conn) WriteRTP(packets []gcm.Packet) {
 		return
 	}
 	s, overhead := c.shard(), c.keys.Overhead()
-	for len(packets) > 0 {
+	for packets = c.writeToRing(packets); len(packets) > 0; {
 		count, segment, size := nextTrain(packets, overhead)
 		var room []byte
 		if c.path.stream == nil {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/rtc/xdp"
 )
 
 const (
@@ -47,9 +48,10 @@ const (
 
 // Options configure a socket.
 type Options struct {
-	ReusePort   bool // share the port with other sockets; the kernel spreads peers over them
-	Coalesce    bool // take whole trains from the kernel (UDP_GRO)
-	Unsegmented bool // send packet by packet, even if the kernel takes trains
+	ReusePort   bool      // share the port with other sockets; the kernel spreads peers over them
+	Coalesce    bool      // take whole trains from the kernel (UDP_GRO)
+	Unsegmented bool      // send packet by packet, even if the kernel takes trains
+	Ring        *xdp.Ring // see RingTo; nil for none
 	Host        host.Host
 	Log         *slog.Logger
 }
@@ -76,6 +78,7 @@ func (s Stats) Add(t Stats) Stats {
 // Socket belongs to one goroutine. Only Addr, Stats, Wake and WriteTo may be called from others.
 type Socket struct {
 	sys  device
+	ring *xdp.Ring
 	addr netip.AddrPort
 	log  *slog.Logger
 
@@ -111,7 +114,7 @@ func Listen(addr netip.AddrPort, options Options) (*Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Socket{sys: sys, addr: bound, log: cmp.Or(options.Log, slog.Default()), arena: make([]byte, 0, arenaSize+TrainSlack)}
+	s := &Socket{sys: sys, ring: options.Ring, addr: bound, log: cmp.Or(options.Log, slog.Default()), arena: make([]byte, 0, arenaSize+TrainSlack)}
 	s.unsegmented = options.Unsegmented || !sys.canSegment()
 	s.refusalNote.Interval, s.failureNote.Interval = noteGap, noteGap
 	return s, nil
@@ -171,6 +174,9 @@ func (s *Socket) extend(size int) []byte {
 
 // Flush sends all that is queued.
 func (s *Socket) Flush() {
+	if s.ring != nil {
+		s.ring.Flush()
+	}
 	for trains := s.trains; len(trains) > 0; trains = trains[1:] {
 		if !s.unsegmented {
 			sent, err := s.sys.send(trains)
@@ -250,7 +256,7 @@ func (s *Socket) Stats() Stats {
 	return Stats{
 		Sends: s.sends.Load(), Datagrams: s.datagrams.Load(), Bytes: s.bytes.Load(),
 		SendDrops: s.sendDrops.Load(), ReadDrops: s.sys.readDrops(), Unsegmented: s.unsegmented || s.refused.Load() > 0,
-	}
+	}.Add(s.ringStats())
 }
 
 // Close releases the socket. Calls from other goroutines do nothing from then on.

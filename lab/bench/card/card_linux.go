@@ -57,6 +57,8 @@ type Card struct {
 	queues  []int
 	polling sync.WaitGroup
 	closed  atomic.Bool
+	ringDir string
+	refused atomic.Uint64 // frames of its rings
 }
 
 // Open makes a card with so many queues, in a process that Isolated started. If it segments, it takes a train of
@@ -132,14 +134,14 @@ func mirror(frame []byte) bool {
 	return true
 }
 
-// Check reports packets that the card lost because it was not polled in time.
-func (*Card) Check() error {
+// Check reports packets that the card lost because it was not polled in time, or could not read.
+func (c *Card) Check() error {
 	self, err := procfs.Self()
 	if err != nil {
 		return err
 	}
 	devices, err := self.NetDev()
-	if drops := devices[Name].TxDropped + devices[Name].RxDropped; drops > 0 {
+	if drops := devices[Name].TxDropped + devices[Name].RxDropped + c.refused.Load(); drops > 0 {
 		return fmt.Errorf("the stand-in card dropped %d packets", drops)
 	}
 	return err
@@ -149,6 +151,7 @@ func (*Card) Check() error {
 func (c *Card) Close() {
 	c.closed.Store(true)
 	c.polling.Wait()
+	os.RemoveAll(c.ringDir)
 	for _, queue := range c.queues {
 		unix.Close(queue)
 	}
