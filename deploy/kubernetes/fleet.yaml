@@ -16,9 +16,19 @@ spec:
           args: [node, --role=origin, --no-door]
           # The default directory goes by the machine's name, and a claim may move to another machine.
           env: [{name: SPILLWAY_STATE_DIR, value: /var/lib/spillway}]
+          # Disruption budgets ignore minReadySeconds, and so do parallel StatefulSets before Kubernetes 1.34. Both heed readiness.
+          readinessProbe: {initialDelaySeconds: 45}
   volumeClaimTemplates:
     - metadata: {name: state}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 1Gi}}}
+---
+# Draining machines, as a cluster's upgrade does, takes one origin at a time.
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: origins}
+spec:
+  maxUnavailable: 1
+  selector: {matchLabels: {app: spillway, role: origin}}
 ---
 apiVersion: v1
 kind: Service
