@@ -23,9 +23,9 @@ type ingestCommand struct {
 	ingest.Config
 	TLSCert string `name:"tls-cert" placeholder:"FILE" and:"tls" help:"The PEM chain for --rtmps. It is read again when it changes."`
 	TLSKey  string `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
-	// A ladder takes any source, and gives viewers on slow links a layer to step down to. It is off by default because it costs
-	// cores, delay and a generation of quality. Turn it on if the encoder cannot send what viewers need (journal/ingest-gateway.md).
-	Rungs ladderFlag `name:"ladder" help:"Have ffmpeg encode each feed in three layers, which takes B-frames, MPEG-2 and interlaced video too. It may be followed by HEIGHT:KBIT,... (default: 360:600,720:2000,1080:6000), with up to three more as HEIGHT:KBIT:av1."`
+	// A ladder gives viewers on slow links a layer to step down to. It is off by default because it costs
+	// cores, delay and a generation of quality. Turn it on if the encoder cannot send layers (journal/ingest-gateway.md).
+	Rungs ladderFlag `name:"ladder" help:"Have ffmpeg encode each feed in three layers. It may be followed by HEIGHT:KBIT,... (default: 360:600,720:2000,1080:6000), with up to three more as HEIGHT:KBIT:av1."`
 }
 
 func (c *ingestCommand) Run(ctx context.Context, log *slog.Logger) error {
@@ -47,6 +47,9 @@ func (c *ingestCommand) Run(ctx context.Context, log *slog.Logger) error {
 	defer gateway.Close()
 	if err := gateway.NoAAC(); err != nil {
 		log.Warn("feeds with AAC will be refused, since it takes ffmpeg to convert that to Opus", "error", err)
+	}
+	if err := gateway.NoConversion(); err != nil {
+		log.Warn("feeds with B-frames, as from OBS on its defaults, will be refused, since it takes ffmpeg to convert them", "error", err)
 	}
 	log.Info("the gateway is ready", "at", gateway.URLs())
 	<-ctx.Done()

@@ -70,7 +70,11 @@ func target(t *testing.T) string {
 }
 
 func (g gateway) srtSink(target string) string {
-	return fmt.Sprintf("srtsink sync=false uri=%s passphrase=%s 'streamid=%s'", g.urls["srt"], passphrase, target)
+	sink := fmt.Sprintf("srtsink sync=false uri=%s passphrase=%s", g.urls["srt"], passphrase)
+	if target == "" {
+		return sink
+	}
+	return sink + " 'streamid=" + target + "'"
 }
 
 // ffmpeg returns an ffmpeg that sends by a scheme. Many builds lack SRT, so GStreamer carries its transport stream.
@@ -278,7 +282,7 @@ func TestIngestPassesOnNothingThatSRTHasDamaged(t *testing.T) {
 
 func TestIngestTellsAnEncoderWhatToChange(t *testing.T) {
 	t.Parallel()
-	g, bare := startGateway(t, door()), startGateway(t, door(), "--ffmpeg", "/nowhere/ffmpeg")
+	g, bare := startGateway(t, door(), "--convert-cores", "0"), startGateway(t, door(), "--ffmpeg", "/nowhere/ffmpeg")
 	stream := broadcast + "/" + streamOf(t)
 	for _, c := range []struct {
 		gateway               gateway
@@ -288,7 +292,7 @@ func TestIngestTellsAnEncoderWhatToChange(t *testing.T) {
 		{g, target(t) + "x", plainH264, "the token"},
 		{g, stream + "/" + fleet.ViewToken, plainH264, "publish"},
 		{g, broadcast + "/" + fleet.PublishToken, plainH264, "BROADCAST/STREAM"},
-		{g, target(t), plainH264 + "-bf 2", "set the encoder's B-frames to 0, or start the gateway with --ladder"},
+		{g, target(t), plainH264 + "-bf 2", "set the encoder's B-frames to 0. The gateway cannot convert it, because it has too few cores"},
 		{g, target(t), plainH264 + "-pix_fmt yuv422p", "8-bit 4:2:0"},
 		{g, target(t), plainH264 + "-flags +ildct", "progressive"},
 		{g, target(t), "-c:v libvpx-vp9 -deadline realtime -cpu-used 8", "the video is VP9, which WebRTC viewers cannot play: set the encoder to H.264"},
@@ -296,6 +300,7 @@ func TestIngestTellsAnEncoderWhatToChange(t *testing.T) {
 		{g, target(t), "-c:v libaom-av1 -usage realtime -cpu-used 8 -pix_fmt yuv444p", "set the encoder to 4:2:0"},
 		{g, target(t), plainH264 + "-map 0 -map 0 -map 0 -map 0", "at most 3 layers"},
 		{bare, target(t), plainH264, "ffmpeg is not installed"},
+		{bare, target(t), plainH264 + "-an -bf 2", "B-frames to 0. The gateway cannot convert it, because ffmpeg is not installed"},
 	} {
 		output, err := c.gateway.ffmpeg("rtmp", c.target, liveInputs+"-t 10 -c:a aac "+c.options).CombinedOutput()
 		if told := regexp.MustCompile(`Server error: .*`).Find(output); err == nil || !bytes.Contains(told, []byte(c.want)) {

@@ -22,7 +22,7 @@ var (
 	tokenForm = regexp.MustCompile(`^[A-Za-z0-9._~+/-]+=*$`)
 
 	errAddress = signal.Refuse(signal.BadRequest, "the address must end in BROADCAST/STREAM?token=TOKEN, or in BROADCAST/STREAM with the token as the stream key;"+
-		" a name has 1 to 64 of A-Z a-z 0-9 _ . -")
+		" a name has 1 to 64 of A-Z a-z 0-9 _ . -. For an encoder that cannot send that, give the gateway --feed")
 )
 
 // address is where an encoder wants to publish, and how.

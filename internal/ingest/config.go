@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"runtime"
 	"strings"
 	"time"
 
@@ -31,9 +32,12 @@ type Config struct {
 	Priority int    `default:"1" help:"Of several gateways that get the same stream, the highest that is delivering is on air."`
 	Trail    string `placeholder:"DURATION" help:"The most by which this gateway's feeds are later than another sender's of the same stream (default: the fleet's)."`
 	MaxFeeds int    `default:"64" help:"The most encoders at once."`
-	FFmpeg   string `name:"ffmpeg" default:"ffmpeg" placeholder:"PATH" help:"The program that converts audio to Opus, and makes a ladder."`
+	FFmpeg   string `name:"ffmpeg" default:"ffmpeg" placeholder:"PATH" help:"The program that converts audio to Opus, and video that browsers could not play."`
+	// journal/converting-on-need.md has the measurements behind the estimates of what a conversion costs.
+	ConvertCores *float64 `placeholder:"N" help:"The cores that converting video may take; 0 converts none (default: all that the gateway has)."`
+	Feeds        []string `name:"feed" sep:" " placeholder:"KEY=ADDRESS" help:"For an encoder that cannot send a long address: a short stream id or key, or an SRT port such as :9001, and the address that it stands for. Prefer the variable, with spaces between feeds."`
 
-	Ladder ffmpeg.Ladder `kong:"-"` // the layers to encode from each feed; none to pass video on untouched
+	Ladder ffmpeg.Ladder `kong:"-"` // the layers to encode from each feed; none to convert only video that needs it
 	TLS    *tls.Config   `kong:"-"` // for RTMPS
 }
 
@@ -47,10 +51,12 @@ func (c *Config) complete() error {
 		return errors.New("the gateway needs the URL of a front door")
 	case (c.RTMPS == "") != (c.TLS == nil):
 		return errors.New("--rtmps, --tls-cert and --tls-key need each other")
-	case c.SRTPassphrase != "" && c.SRT == "":
+	case c.SRTPassphrase != "" && c.SRT == "" && len(c.Feeds) == 0:
 		return errors.New("--srt-passphrase needs --srt")
 	case c.SRTLatency < 0 || c.SRTLatency > maxSRTLatency:
 		return fmt.Errorf("--srt-latency must be from 0 to %v", maxSRTLatency)
+	case c.ConvertCores != nil && !(*c.ConvertCores >= 0):
+		return errors.New("--convert-cores must be 0 or more")
 	case c.MaxFeeds < 1:
 		return errors.New("--max-feeds must be 1 or more")
 	}
@@ -70,16 +76,26 @@ func (c *Config) complete() error {
 type tools struct {
 	ffmpeg ffmpeg.Program
 	noOpus error // why audio cannot be converted, if it cannot
+	noH264 error // likewise for video
 	ladder ffmpeg.Ladder
+	cores  *cores
 }
 
 // findTools fails only if a ladder is wanted and cannot be made. A gateway without ffmpeg can still take Opus.
 func (c *Config) findTools(ctx context.Context) (t tools, err error) {
 	t.ffmpeg, t.noOpus = ffmpeg.Find(ctx, c.FFmpeg, "libopus")
+	t.cores = &cores{limit: float64(runtime.GOMAXPROCS(0))}
+	if c.ConvertCores != nil {
+		t.cores.limit = *c.ConvertCores
+	}
 	if t.ladder = c.Ladder; t.ladder != nil {
 		if t.ffmpeg, err = t.ladder.Find(ctx, c.FFmpeg); err != nil {
 			return t, fmt.Errorf("--ladder needs ffmpeg: %w", err)
 		}
+		return t, nil
 	}
+	var program ffmpeg.Program
+	program, t.noH264 = ffmpeg.Find(ctx, c.FFmpeg, "libx264")
+	t.ffmpeg = cmp.Or(t.ffmpeg, program)
 	return t, nil
 }

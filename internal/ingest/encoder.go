@@ -38,6 +38,7 @@ type encoder struct {
 	heardAt  atomic.Int64  // a mono.Time: when it was admitted, or its latest packet came
 	buffered atomic.Value  // its source, if that is a feed.Buffered
 	counts   feedCounts
+	notes    notes
 }
 
 func newEncoder(ctx context.Context, a address) *encoder {

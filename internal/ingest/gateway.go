@@ -39,14 +39,15 @@ var errStopping = signal.Refuse(signal.Draining, "the gateway is stopping")
 
 // Gateway is a running gateway.
 type Gateway struct {
-	urls     []string
-	log      *slog.Logger
-	refusals *rate.Limiter // of the log's lines
-	defaults address
-	doors    doors
-	tools    tools
-	callers  callers
-	feeds    feeds
+	urls      []string
+	log       *slog.Logger
+	refusals  *rate.Limiter // of the log's lines
+	defaults  address
+	shortcuts shortcuts
+	doors     doors
+	tools     tools
+	callers   callers
+	feeds     feeds
 
 	refused, failed *prometheus.CounterVec
 
@@ -60,12 +61,21 @@ func Start(ctx context.Context, config Config, log *slog.Logger) (*Gateway, erro
 	if err := config.complete(); err != nil {
 		return nil, err
 	}
+	shortcuts, err := parseShortcuts(config.Feeds, config.SRTPassphrase != "")
+	if err != nil {
+		return nil, err
+	}
 	tools, err := config.findTools(ctx)
 	if err != nil {
 		return nil, err
 	}
 	g := newGateway(config, tools, log)
-	if err := errors.Join(g.listenRTMP("rtmp", config.RTMP, nil), g.listenRTMP("rtmps", config.RTMPS, config.TLS), g.listenSRT(config), g.listenMonitor(config.Monitor)); err != nil {
+	g.shortcuts = shortcuts
+	err = errors.Join(g.listenRTMP("rtmp", config.RTMP, nil), g.listenRTMP("rtmps", config.RTMPS, config.TLS), g.listenSRT(config, portFeed{listen: config.SRT}))
+	for _, port := range shortcuts.ports {
+		err = errors.Join(err, g.listenSRT(config, port))
+	}
+	if err := errors.Join(err, g.listenMonitor(config.Monitor)); err != nil {
 		g.Close()
 		return nil, err
 	}
@@ -94,6 +104,9 @@ func (g *Gateway) URLs() []string { return g.urls }
 // NoAAC returns why the gateway takes no audio but Opus, or nil if it can convert other audio.
 func (g *Gateway) NoAAC() error { return g.tools.noOpus }
 
+// NoConversion returns why the gateway refuses video that browsers could not play, or nil if it can convert that.
+func (g *Gateway) NoConversion() error { return g.tools.noH264 }
+
 // handshake reads a new connection as far as its address. It gives up when the context ends.
 type handshake func(context.Context) (feed.Call, error)
 
@@ -119,15 +132,15 @@ func (g *Gateway) listenRTMP(scheme, address string, secure *tls.Config) error {
 	return nil
 }
 
-func (g *Gateway) listenSRT(config Config) error {
-	if config.SRT == "" {
+func (g *Gateway) listenSRT(config Config, port portFeed) error {
+	if port.listen == "" {
 		return nil
 	}
-	listener, err := srt.Listen(config.SRT, config.SRTPassphrase, config.SRTLatency)
+	listener, err := srt.Listen(port.listen, config.SRTPassphrase, config.SRTLatency)
 	if err != nil {
 		return fmt.Errorf("--srt: %w", err)
 	}
-	listener.PicturesProved = config.Ladder == nil
+	listener.PicturesProved, listener.Address = config.Ladder == nil, port.address
 	listener.Refused = func(err error) { g.logRefusal(g.log, err) }
 	g.urls = append(g.urls, "srt://"+listener.Addr().String())
 	g.acceptAll(listener.Close, func() (net.Addr, handshake, error) {
@@ -190,7 +203,7 @@ func (g *Gateway) serve(log *slog.Logger, shake handshake) {
 
 // admit checks a caller's address and token, and gives it its stream's slot.
 func (g *Gateway) admit(ctx context.Context, text string) (*encoder, error) {
-	address, err := parseAddress(text, g.defaults)
+	address, err := parseAddress(g.shortcuts.expand(text), g.defaults)
 	if err != nil {
 		return nil, err
 	}

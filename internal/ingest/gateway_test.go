@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"net/http"
@@ -38,7 +39,7 @@ type world struct {
 
 func newWorld(t *testing.T, config Config) *world {
 	mono.Restart()
-	w := &world{Gateway: newGateway(config, tools{}, slog.New(slog.DiscardHandler)), origins: "1", offers: map[string]url.Values{}}
+	w := &world{Gateway: newGateway(config, tools{noH264: errors.New("it has no ffmpeg"), cores: new(cores)}, slog.New(slog.DiscardHandler)), origins: "1", offers: map[string]url.Values{}}
 	w.doors.client = &http.Client{Transport: w}
 	t.Cleanup(w.Close)
 	return w

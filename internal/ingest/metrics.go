@@ -51,9 +51,19 @@ func (f *feeds) Collect(out chan<- prometheus.Metric) {
 	for _, e := range encoders {
 		labels = prometheus.Labels{"stream": e.stream.String(), "priority": strconv.Itoa(e.priority)}
 		emit(prometheus.GaugeValue, "sessions", "Origins to which the feed's stream has a session open.", float64(e.counts.sessions.Load()))
+		note := e.notes.sum()
+		emit(prometheus.GaugeValue, "converting", "1 if the feed's video is converted.", oneIf(note.converting))
+		emit(prometheus.GaugeValue, "impaired", "1 if the feed's video is smaller than it should be, or has a flaw that the gateway cannot mend.", oneIf(note.impaired))
 		emit(prometheus.GaugeValue, "silence_seconds", "Time since the feed's latest audio or video.", e.silence().Seconds())
 		emit(prometheus.CounterValue, "received_bytes_total", "The feed's audio and video.", float64(e.counts.bytes.Load()))
 		emit(prometheus.CounterValue, "losses_total", "Gaps in the feed's tracks that were not repaired.", float64(e.counts.losses.Load()))
 		emit(prometheus.CounterValue, "late_frames_total", "Audio and video frames that were dropped for coming too late.", float64(e.counts.late.Load()))
 	}
+}
+
+func oneIf(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
 }

@@ -43,6 +43,18 @@ func (o *outlet) setLayers(layers []media.Codec) {
 	}
 }
 
+// setCodec changes one layer's codec, unless the stream would then have too many layers in it.
+func (o *outlet) setCodec(layer int, codec media.Codec) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	layers := slices.Clone(o.layers)
+	if layers[layer] = codec; !media.FitsStream(layers) {
+		return false
+	}
+	o.layers = layers
+	return true
+}
+
 // fit is called with mu held.
 func (o *outlet) fit() {
 	if replaced := o.current; !o.closed && (replaced == nil || !slices.Equal(replaced.layers, o.layers)) {

@@ -31,6 +31,7 @@ type pipeline struct {
 	tools  tools
 	log    *slog.Logger
 	counts *feedCounts
+	notes  *notes
 	clock  clock.Clock
 
 	tracks  []feed.Track
@@ -47,7 +48,7 @@ type place struct {
 }
 
 func newPipeline(e *encoder, doors doors, tools tools, log *slog.Logger) *pipeline {
-	p := &pipeline{tools: tools, log: log, counts: &e.counts, routes: map[int]*route{}, outlets: map[string]*outlet{}}
+	p := &pipeline{tools: tools, log: log, counts: &e.counts, notes: &e.notes, routes: map[int]*route{}, outlets: map[string]*outlet{}}
 	p.main = destination{address: e.address, doors: doors, twins: rand.Text(), log: log.With("stream", e.stream.String()), fail: e.end, open: &e.counts.sessions}
 	warnings := rate.Sometimes{First: feed.MaxTracks, Interval: warningInterval}
 	p.clock.Dropped = func() { p.counts.late.Add(1) }
@@ -87,7 +88,7 @@ func (p *pipeline) setTracks(tracks []feed.Track) error {
 			continue
 		}
 		out := p.outletOf(at.stream)
-		switch r, err := newRoute(at, out, p.tools); {
+		switch r, err := newRoute(at, out, p.tools, p.notes); {
 		case err == nil:
 			p.routes[at.track.ID] = r
 		case out == main:
@@ -100,6 +101,11 @@ func (p *pipeline) setTracks(tracks []feed.Track) error {
 	for stream, out := range p.outlets {
 		switch {
 		case out == main:
+			for _, r := range routes {
+				if r.sentAs != 0 {
+					layers[r.layer] = r.sentAs
+				}
+			}
 			out.setLayers(layers)
 		case slices.ContainsFunc(routes, func(r *route) bool { return r.out == out }):
 			out.setLayers(nil)
@@ -125,7 +131,7 @@ func (p *pipeline) placesOf(tracks []feed.Track) (places []place, layers []media
 		case !track.Video:
 			audio = append(audio, track)
 		case p.tools.ladder == nil:
-			places, layers = append(places, place{track, stream, len(layers)}), append(layers, carried[track.Codec])
+			places, layers = append(places, place{track, stream, len(layers)}), append(layers, cmp.Or(carried[track.Codec], media.H264))
 		case layers == nil:
 			places = append(places, place{track, stream, 0})
 			for _, rung := range p.tools.ladder {

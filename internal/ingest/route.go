@@ -11,8 +11,7 @@ import (
 )
 
 var (
-	errHugeOpus     = signal.Refuse(signal.TooLarge, "an Opus frame is over %d bytes: lower the audio bitrate, or set its frames to 20 ms", media.MaxPayload)
-	errNoEntryPoint = signal.Refuse(signal.UnsupportedCodec, "the video has had no keyframe to begin at for %v: set a keyframe every 2 s", keyframeTimeout)
+	errHugeOpus = signal.Refuse(signal.TooLarge, "an Opus frame is over %d bytes: lower the audio bitrate, or set its frames to 20 ms", media.MaxPayload)
 )
 
 // sink takes one track's packets. An error means that the track cannot be published.
@@ -21,31 +20,22 @@ type sink func(feed.Packet) error
 // route is the way of one of the feed's tracks to its outlet.
 type route struct {
 	place
-	out       *outlet
-	sink      sink
-	converter *ffmpeg.Converter // nil if the track is passed on as it is
-	failures  rate.Sometimes
+	out      *outlet
+	sink     sink
+	close    func()      // returns once the route emits nothing more
+	sentAs   media.Codec // of video that is not in a ladder, once converting has changed that
+	failures rate.Sometimes
 }
 
-func newRoute(at place, out *outlet, tools tools) (*route, error) {
-	r, codec := &route{place: at, out: out, failures: rate.Sometimes{Interval: warningInterval}}, at.track.Codec
+func newRoute(at place, out *outlet, tools tools, notes *notes) (*route, error) {
+	r, codec := &route{place: at, out: out, close: func() {}, failures: rate.Sometimes{Interval: warningInterval}}, at.track.Codec
 	if err := signal.CheckName("stream", at.stream); err != nil {
 		return nil, err
 	}
 	switch job, convertible := ffmpeg.ToOpus(codec); {
-	case at.track.Video && tools.ladder != nil:
-		if job, convertible = tools.ladder.From(codec); !convertible {
-			return nil, signal.Refuse(signal.UnsupportedCodec, "the video is %s: set the encoder to H.264 or HEVC", codec)
-		}
-		var layers []sink
-		for i, rung := range tools.ladder {
-			layers = append(layers, videoSink(out, i, carried[rung.Codec]))
-		}
-		r.convert(tools.ffmpeg, job, layers...)
-	case carried[codec] != 0:
-		r.sink = videoSink(out, at.layer, carried[codec])
 	case at.track.Video:
-		return nil, needsLadder("the video is "+string(codec), "set the encoder to H.264, HEVC or AV1")
+		video := newVideoRoute(r, tools, notes)
+		r.sink, r.close = video.write, video.close
 	case codec == feed.Opus:
 		r.sink = audioSink(out)
 	case !convertible:
@@ -53,24 +43,18 @@ func newRoute(at place, out *outlet, tools tools) (*route, error) {
 	case tools.noOpus != nil:
 		return nil, signal.Refuse(signal.UnsupportedCodec, "the gateway cannot convert %s to Opus, because %v: install ffmpeg there, or set the encoder to Opus", codec, tools.noOpus)
 	default:
-		r.convert(tools.ffmpeg, job, audioSink(out))
+		converter := r.newConverter(tools.ffmpeg, job, audioSink(out))
+		r.close, r.sink = converter.Close, func(packet feed.Packet) error {
+			converter.Write(packet)
+			return nil
+		}
 	}
 	return r, nil
 }
 
-// convert leads the track through ffmpeg, to one sink for each of the job's outputs.
-func (r *route) convert(program ffmpeg.Program, job ffmpeg.Job, sinks ...sink) {
-	r.converter = ffmpeg.NewConverter(program, job, func(i int, packet feed.Packet) { r.check(sinks[i](packet)) }, r.out.log.With("converting", r.track.Codec))
-	r.sink = func(packet feed.Packet) error {
-		r.converter.Write(packet)
-		switch {
-		case r.converter.Stranded() <= keyframeTimeout:
-			return nil
-		case r.converter.LostAgain():
-			return errKeyframesLost
-		}
-		return errNoEntryPoint
-	}
+// newConverter returns a way through ffmpeg, to one sink for each of the job's outputs.
+func (r *route) newConverter(program ffmpeg.Program, job ffmpeg.Job, sinks ...sink) *ffmpeg.Converter {
+	return ffmpeg.NewConverter(program, job, func(i int, packet feed.Packet) { r.check(sinks[i](packet)) }, r.out.log.With("converting", r.track.Codec))
 }
 
 func (r *route) write(packet feed.Packet) { r.check(r.sink(packet)) }
@@ -79,27 +63,6 @@ func (r *route) write(packet feed.Packet) { r.check(r.sink(packet)) }
 func (r *route) check(err error) {
 	if err != nil {
 		r.failures.Do(func() { r.out.fail(err) })
-	}
-}
-
-// close returns once the route emits nothing more.
-func (r *route) close() {
-	if r.converter != nil {
-		r.converter.Close()
-	}
-}
-
-func videoSink(out *outlet, index int, codec media.Codec) sink {
-	warnings := rate.Sometimes{Interval: warningInterval}
-	layer := newLayer(codec, func(cause error) {
-		warnings.Do(func() { out.log.Warn("the video freezes until its next keyframe", "track", index, "because", cause) })
-	})
-	return func(packet feed.Packet) error {
-		frame, err := layer.take(packet)
-		if frame != nil {
-			out.writeVideo(index, packet.PTS, frame)
-		}
-		return err
 	}
 }
 

@@ -14,8 +14,7 @@ import (
 const keyframeTimeout = 15 * time.Second
 
 var (
-	errNoKeyframe = needsLadder("the video has no usable IDR keyframes", "set a keyframe every 2 s, with SPS and PPS, and turn off intra refresh and open GOP")
-	errHugeFrame  = signal.Refuse(signal.TooLarge, "a frame is over %d kB: lower the encoder's bitrate or buffer size", media.MaxFramePayloads*media.MaxPayload/1000)
+	errHugeFrame = signal.Refuse(signal.TooLarge, "a frame is over %d kB: lower the encoder's bitrate or buffer size", media.MaxFramePayloads*media.MaxPayload/1000)
 
 	errKeyframesLost = signal.Refuse(feed.PacketLoss, "parts of the video keep being lost, and no keyframe has come whole for %v: "+
 		"raise --srt-latency to four round trips or more, lower the bitrate, and set a keyframe every 2 s", keyframeTimeout)
@@ -47,7 +46,7 @@ func newLayer(c media.Codec, broke func(error)) *layer {
 	return &layer{format: codec.FormatOf(c), recutter: codec.NewRecutter(c, nil), broke: broke}
 }
 
-// take returns the picture's frame, or nil if it is dropped. An error means that the track is unfit for viewers.
+// take returns the picture's frame, or nil if it is dropped. An error means that the track is unfit for viewers, and is a *flaw if converting it would help.
 func (l *layer) take(p feed.Packet) (*media.Frame, error) {
 	missing := 0
 	if p.AfterLoss {
@@ -66,8 +65,8 @@ func (l *layer) take(p feed.Packet) (*media.Frame, error) {
 	if err != nil {
 		l.await(p.DTS, err)
 	}
-	if err := checkFitness(l.recutter, p, frame, err); err != nil {
-		return nil, err
+	if flaw := checkFitness(l.recutter, p, frame, err); flaw != nil {
+		return nil, flaw
 	}
 	if frame != nil && frame.Key {
 		l.state = flowing

@@ -69,6 +69,7 @@ type Track struct {
 	Video    bool
 	Codec    Codec
 	Language string // as the feed states it, if it does
+	Kbit     int    // likewise
 }
 
 // Packet is some video, one Opus packet, or one or more frames of other audio. Its receiver owns the data.

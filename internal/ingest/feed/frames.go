@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"math"
 	"time"
 
 	av1parser "github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
@@ -59,11 +60,21 @@ func marksEntryPoint(codec Codec, unit []byte) bool {
 	return false
 }
 
-// Shape is a picture's size, and what its headers say of its aspect ratio. Shapes are only compared.
+// Shape is a picture's size, and what its headers say of its aspect ratio.
 type Shape struct {
-	width, height       int
+	Width, Height       int
 	aspect              uint8  // the codec's code for it
 	sarWidth, sarHeight uint16 // of a pixel, if there is no code for that
+}
+
+// SquarePixels reports whether H.264 or HEVC looks right in a player that ignores its aspect ratio, as browsers do in WebRTC.
+func (s Shape) SquarePixels() bool {
+	const unstated, square, stated = 0, 1, 255 // table E-1. Its other ratios are 9% from square, or more
+	const unnoticed = 0.03
+	if s.aspect != stated {
+		return s.aspect == unstated || s.aspect == square
+	}
+	return s.sarWidth == 0 || s.sarHeight == 0 || math.Abs(float64(s.sarWidth)/float64(s.sarHeight)-1) <= unnoticed
 }
 
 // ShapeOf returns what an entry point's headers state, or the zero Shape.
@@ -71,15 +82,15 @@ func ShapeOf(codec Codec, picture []byte) Shape {
 	switch codec {
 	case AV1:
 		if header := new(av1parser.SequenceHeader); header.Unmarshal(av1.WithoutTiming(av1.SequenceHeader(picture))) == nil {
-			return Shape{width: header.Width(), height: header.Height()}
+			return Shape{Width: header.Width(), Height: header.Height()}
 		}
 	case VP9:
 		if header := new(vp9.Header); header.Unmarshal(picture) == nil {
-			return Shape{width: header.Width(), height: header.Height()}
+			return Shape{Width: header.Width(), Height: header.Height()}
 		}
 	default:
 		for unit := range Units(picture) {
-			if shape := shapeOfUnit(codec, unit); shape.width != 0 {
+			if shape := shapeOfUnit(codec, unit); shape.Width != 0 {
 				return shape
 			}
 		}
@@ -98,7 +109,7 @@ func shapeOfUnit(codec Codec, unit []byte) Shape {
 		vui := cmp.Or(hevc.VUI, new(h265.SPS_VUI))
 		return Shape{hevc.Width(), hevc.Height(), vui.AspectRatioIdc, vui.SarWidth, vui.SarHeight}
 	case codec == MPEG2Video && unit[0] == mpeg2SequenceHeader && len(unit) > 4:
-		return Shape{width: int(unit[1])<<4 | int(unit[2]>>4), height: int(unit[2]&0xf)<<8 | int(unit[3]), aspect: unit[4] >> 4}
+		return Shape{Width: int(unit[1])<<4 | int(unit[2]>>4), Height: int(unit[2]&0xf)<<8 | int(unit[3]), aspect: unit[4] >> 4}
 	}
 	return Shape{}
 }

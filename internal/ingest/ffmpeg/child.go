@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/ingest/feed"
 )
 
@@ -30,14 +31,16 @@ type child struct {
 	shift    time.Duration  // from the feed's clock to the child's
 	reached  atomic.Int64   // the PTS of the first output's latest packet, on the feed's clock
 	yielded  atomic.Bool    // there has been such a packet
+	activeAt atomic.Int64   // a mono.Time: when it came
 	kill     context.CancelFunc
 	exited   chan struct{} // closed once it has gone and emits nothing more
 	err      error         // why; set before exited is closed
 }
 
-// startChild starts a process whose input will begin at the given time.
-func startChild(program Program, job Job, first time.Duration, emit func(output int, packet feed.Packet)) (*child, error) {
+// startChild starts a process whose input is some packets, and then its queue.
+func startChild(program Program, job Job, opening []feed.Packet, emit func(output int, packet feed.Packet)) (*child, error) {
 	ctx, kill := context.WithCancel(context.Background())
+	first := opening[0].DTS
 	c := &child{queue: make(chan feed.Packet, queuePackets), shift: clockStart - first, kill: kill, exited: make(chan struct{})}
 	c.captions = make([]captionQueue, len(job.outputs))
 	c.reached.Store(int64(first - clockStart))
@@ -65,7 +68,7 @@ func startChild(program Program, job Job, first time.Duration, emit func(output 
 		kill()
 		return nil, err
 	}
-	pumps.Go(func() { c.writeInput(ctx, job.video, job.newWriter(stdin)) })
+	pumps.Go(func() { c.writeInput(ctx, job.video, opening, job.newWriter(stdin)) })
 	go func() {
 		_ = cmd.Wait() // the state says it
 		kill()
@@ -76,20 +79,32 @@ func startChild(program Program, job Job, first time.Duration, emit func(output 
 	return c, nil
 }
 
-func (c *child) writeInput(ctx context.Context, video feed.Codec, write func(feed.Packet) error) {
+func (c *child) writeInput(ctx context.Context, video feed.Codec, opening []feed.Packet, write func(feed.Packet) error) {
+	for i, packet := range opening {
+		if i == len(opening)-1 { // the others are only decoded
+			c.keepCaptions(video, packet)
+		}
+		if packet.PTS += c.shift; write(packet) != nil {
+			return
+		}
+	}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case packet := <-c.queue:
-			if units := captionsOf(video, packet.Data); units != nil {
-				for i := range c.captions {
-					c.captions[i].add(caption{packet.PTS, units})
-				}
-			}
+			c.keepCaptions(video, packet)
 			if packet.PTS += c.shift; write(packet) != nil {
 				return
 			}
+		}
+	}
+}
+
+func (c *child) keepCaptions(video feed.Codec, picture feed.Packet) {
+	if units := captionsOf(video, picture.Data); units != nil {
+		for i := range c.captions {
+			c.captions[i].add(caption{picture.PTS, units})
 		}
 	}
 }
@@ -103,6 +118,7 @@ func (c *child) readOutput(read func() (feed.Packet, error), output int, video f
 		packet.PTS, packet.DTS = packet.PTS-c.shift, packet.DTS-c.shift
 		if output == 0 {
 			c.reached.Store(int64(packet.PTS))
+			c.activeAt.Store(int64(mono.Now()))
 			c.yielded.Store(true)
 		}
 		packet.Data = c.captions[output].insert(video, packet)

@@ -3,8 +3,10 @@ package ffmpeg
 import (
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/ingest/feed"
 )
 
@@ -25,10 +27,16 @@ const (
 	steadyTime           = 10 * time.Second
 )
 
-var errBehind = errors.New("it hangs, or this machine is too slow for it")
+var (
+	errHangs   = errors.New("it hangs, or this machine is too slow for it")
+	errTooSlow = errors.New("this machine is too slow for it")
+)
 
 // Converter keeps an ffmpeg running for one track, and replaces it if it exits, hangs or falls behind. One goroutine uses it.
 type Converter struct {
+	// TooSlow, if set, hears that a child was working and has still fallen behind. It may call SetJob and Close.
+	TooSlow func()
+
 	program Program
 	job     Job
 	emit    func(output int, packet feed.Packet)
@@ -42,6 +50,8 @@ type Converter struct {
 	losses    int       // since then
 	format    sourceFormat
 	probe     probe
+	backlog   Backlog
+	notBefore time.Duration // the PTS of the earliest picture that is wanted
 
 	pause     time.Duration // after the next failure
 	restUntil time.Time
@@ -57,7 +67,15 @@ type probe struct {
 
 // NewConverter returns a converter that calls emit with each packet that ffmpeg makes. Each output has a goroutine of its own for that.
 func NewConverter(program Program, job Job, emit func(output int, packet feed.Packet), log *slog.Logger) *Converter {
-	return &Converter{program: program, job: job, emit: emit, log: log}
+	return &Converter{program: program, job: job, emit: emit, log: log, notBefore: math.MinInt64}
+}
+
+// SetJob replaces the job, for the same track and outputs, from the next child on.
+func (c *Converter) SetJob(job Job) { c.job = job }
+
+// TakeOver has the converter join a video that is running. The backlog has the pictures before its first, and it yields none before a PTS.
+func (c *Converter) TakeOver(backlog Backlog, from time.Duration) {
+	c.backlog, c.notBefore = backlog, from
 }
 
 // Write takes the track's next packet. It never waits for ffmpeg to read.
@@ -69,24 +87,26 @@ func (c *Converter) Write(packet feed.Packet) {
 	}
 	if isVideo && c.child != nil && c.format.opensWithSlides() { // the child has yet to yield its one picture
 		c.Close()
+		c.backlog = Backlog{}
 		c.Write(c.first)
 		c.format.changesAt(c.job.video, packet)
 	}
-	c.lastDTS = packet.DTS
+	if c.lastDTS = packet.DTS; isVideo {
+		c.backlog.Add(c.job.video, packet)
+	}
 	if c.child != nil {
 		c.supervise(now, packet)
 	}
-	usable := c.child != nil || !isVideo || feed.IsEntryPoint(c.job.video, packet.Data)
+	usable := c.child != nil || !isVideo || c.backlog.pictures != nil
 	if usable || c.enteredAt.IsZero() {
 		c.enteredAt, c.losses = now, 0
 	} else if packet.AfterLoss {
 		c.losses++
 	}
-	if c.child == nil && !now.Before(c.restUntil) && usable {
-		c.start(now, packet)
-	}
 	if c.child != nil {
 		c.child.queue <- packet // supervise has seen to it that there is room
+	} else if !now.Before(c.restUntil) && usable {
+		c.start(now, packet)
 	}
 }
 
@@ -96,15 +116,28 @@ func (c *Converter) Stranded() time.Duration { return time.Since(c.enteredAt) }
 // LostAgain reports whether more has been lost in that time than what stranded it, so that a keyframe may have been sent.
 func (c *Converter) LostAgain() bool { return c.losses > 1 }
 
-func (c *Converter) start(now time.Time, first feed.Packet) {
-	c.format.beginAt(c.job.video, first)
-	job := c.job
-	if c.format.slides && job.forSlides != nil {
-		job = job.forSlides(c.format.slidesApart)
+// start has a new child yield the track from the latest packet on. Video is decoded from its entry point for that.
+func (c *Converter) start(now time.Time, latest feed.Packet) {
+	const rounding = time.Millisecond
+	job, opening, from := c.job, []feed.Packet{latest}, max(latest.PTS, c.notBefore)
+	if job.video != "" {
+		if opening = c.backlog.pictures; len(opening) > 1 {
+			c.backlog = Backlog{} // if these pictures fail a child, more of them would fail the next
+		}
+		c.format.beginAt(job.video, opening[0])
+		for _, picture := range opening[1:] {
+			c.format.changesAt(job.video, picture)
+			c.format.opensWithSlides()
+		}
+		f := fit{from: from - rounding + clockStart - opening[0].DTS}
+		if c.format.slides {
+			f.slidesApart = c.format.slidesApart
+		}
+		job = job.fitted(f)
 	}
 	var err error
-	c.first, c.startedAt, c.probe = first, now, probe{pts: first.PTS, sentAt: now}
-	if c.child, err = startChild(c.program, job, first.DTS, c.emit); err != nil {
+	c.first, c.startedAt, c.probe = opening[0], now, probe{pts: from, sentAt: now.Add(from - latest.PTS)}
+	if c.child, err = startChild(c.program, job, opening, c.emit); err != nil {
 		c.fail(now, err)
 	}
 }
@@ -121,12 +154,22 @@ func (c *Converter) supervise(now time.Time, next feed.Packet) {
 	}
 	switch {
 	case len(c.child.queue) == queuePackets:
-		c.fail(now, errBehind)
+		c.fallBehind(now)
 	case time.Duration(c.child.reached.Load()) >= c.probe.pts:
 		c.probe = probe{pts: next.PTS, sentAt: now}
 	case c.job.video != "" && !c.child.yielded.Load() && len(c.child.queue) <= heldPackets && now.Sub(c.startedAt) < maxVideoStart:
 	case c.probe.followers > heldPackets && now.Sub(c.probe.sentAt) > maxDelay && now.Sub(c.probe.pushedAt) > catchUpTime:
-		c.fail(now, errBehind)
+		c.fallBehind(now)
+	}
+}
+
+func (c *Converter) fallBehind(now time.Time) {
+	if !c.child.yielded.Load() || mono.Now().Sub(mono.Time(c.child.activeAt.Load())) > catchUpTime {
+		c.fail(now, errHangs)
+		return
+	}
+	if c.fail(now, errTooSlow); c.TooSlow != nil {
+		c.TooSlow()
 	}
 }
 

@@ -54,8 +54,14 @@ type Job struct {
 	newWriter func(io.Writer) func(feed.Packet) error
 	// video is the input's codec, or empty for audio. ffmpeg can begin with any packet of audio, and makes nothing faulty of those after a loss.
 	video feed.Codec
-	// forSlides takes the place of a video job whose pictures are rare.
-	forSlides func(interval time.Duration) Job
+	// fitted returns a video job as one child needs it.
+	fitted func(fit) Job
+}
+
+// fit is what a child's job depends on.
+type fit struct {
+	slidesApart time.Duration // zero unless the pictures are rare
+	from        time.Duration // on the child's clock. Earlier pictures are only decoded
 }
 
 // output is one track that a job makes.

@@ -47,7 +47,7 @@ func (s *span) interval() float64 { return (s.until - s.from).Seconds() / float6
 
 // beginAt takes a new child's first picture.
 func (f *sourceFormat) beginAt(codec feed.Codec, picture feed.Packet) {
-	*f = sourceFormat{latest: f.latest, slides: f.slides}
+	*f = sourceFormat{latest: f.latest, slides: f.slides, slidesApart: f.slidesApart}
 	f.changesAt(codec, picture)
 }
 

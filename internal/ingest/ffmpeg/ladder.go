@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,9 @@ import (
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media"
 )
+
+// The bounds of a rung.
+const minHeight, maxHeight, minKbit, maxKbit = 90, 2160, 50, 30_000
 
 // Rung is one layer of a ladder.
 type Rung struct {
@@ -33,7 +37,6 @@ var decoders = map[feed.Codec]struct{ fourCC, options string }{
 
 // ParseLadder reads a list such as 360:600,720:2000,720:1400:av1.
 func ParseLadder(text string) (ladder Ladder, err error) {
-	const minHeight, maxHeight, minKbit, maxKbit = 90, 2160, 50, 30_000
 	codecs, counts := map[string]feed.Codec{"": feed.H264, "h264": feed.H264, "av1": feed.AV1}, map[feed.Codec]int{}
 	for item := range strings.SplitSeq(text, ",") {
 		height, rest, _ := strings.Cut(strings.TrimSpace(item), ":")
@@ -101,13 +104,33 @@ func (r Rung) encoder(interval time.Duration) string {
 // Every layer gets the same pictures with the same timestamps, so their keyframes fall together.
 func (l Ladder) From(codec feed.Codec) (Job, bool) {
 	_, known := decoders[codec]
-	// The rate control needs the frame rate, which ffmpeg learns from the first pictures.
-	job := l.job(codec, "-analyzeduration 300000 -fpsprobesize 6 -threads 3", "yadif=deint=interlaced,", 0)
-	// That takes about a dozen. Each decoder thread after the first then holds a picture back, and so does the deinterlacer.
-	job.forSlides = func(interval time.Duration) Job {
-		return l.job(codec, "-probesize 32 -fpsprobesize 0 -threads 1", "", interval)
+	return Job{video: codec, fitted: func(f fit) Job {
+		skip := fmt.Sprintf("select='gte(t,%.4f)',", f.from.Seconds())
+		if f.slidesApart != 0 {
+			return l.job(codec, "-probesize 32 -fpsprobesize 0 -threads 1", skip, f.slidesApart)
+		}
+		// The rate control needs the frame rate, which ffmpeg learns from the first dozen pictures or so.
+		// Each decoder thread after the first then holds a picture back, and so does the deinterlacer. Slides cannot wait for any of that.
+		return l.job(codec, "-analyzeduration 300000 -fpsprobesize 6 -threads 3", skip+"yadif=deint=interlaced,", 0)
+	}}, known
+}
+
+// Within returns the ladder for a source of some height, scaled down if its top layer would have more than so many lines.
+func (l Ladder) Within(source, lines int) Ladder {
+	top := l[len(l)-1].Height
+	if lines >= min(source, top) {
+		return l
 	}
-	return job, known
+	scaled, share := slices.Clone(l), float64(lines)/float64(min(source, top))
+	for i, rung := range l {
+		scaled[i].Height, scaled[i].Kbit = rung.Height*lines/top, ScaleKbit(rung.Kbit, share*share)
+	}
+	return scaled
+}
+
+// ScaleKbit returns the bitrate that gives about the same quality to a share of the pixels.
+func ScaleKbit(kbit int, share float64) int {
+	return max(minKbit, int(float64(kbit)*math.Pow(share, 0.85)))
 }
 
 func (l Ladder) job(codec feed.Codec, input, firstFilter string, interval time.Duration) Job {

@@ -36,6 +36,7 @@ type source struct {
 	awaitsVideo, awaitsAudio bool
 	waiting                  []feed.Packet
 	waitingBytes             int
+	videoKbit                int // by the metadata
 }
 
 // unreadableAudio stands for a message of one of several audio tracks, which the library cannot read.
@@ -134,7 +135,9 @@ func (s *source) track(id int, codec feed.Codec) *track {
 		return t
 	}
 	t := &track{Track: feed.Track{ID: id, Video: id < firstAudioID}, sentAs: codec, lengthBytes: 4}
-	s.tracks[id] = t
+	if s.tracks[id] = t; id == 0 {
+		t.Kbit = s.videoKbit
+	}
 	s.listAs(t, codec)
 	s.awaitsVideo, s.awaitsAudio = s.awaitsVideo && !t.Video, s.awaitsAudio && t.Video
 	return t
@@ -167,12 +170,15 @@ func (s *source) add(t *track, dts, ptsOffset time.Duration, payload []byte) err
 	return nil
 }
 
-// readMetadata ends the wait for audio if onMetaData names only a video codec, and the reverse.
+// readMetadata ends the wait for audio if onMetaData names only a video codec, and the reverse. It also notes the bitrate.
 func (s *source) readMetadata(values amf0.Data) {
 	for _, value := range values {
 		properties, _ := value.(amf0.Object)
 		if array, ok := value.(amf0.ECMAArray); ok {
 			properties = amf0.Object(array)
+		}
+		if kbit, _ := properties.GetFloat64("videodatarate"); kbit > 0 && kbit <= feed.MaxMbit*1000 {
+			s.videoKbit = int(kbit)
 		}
 		_, video := properties.Get("videocodecid")
 		if _, audio := properties.Get("audiocodecid"); video || audio {

@@ -40,6 +40,8 @@ type Listener struct {
 	gosrt.Listener
 	// PicturesProved says that each picture will be proved whole, so that their ends may be inferred sooner. Set it before Next.
 	PicturesProved bool
+	// Address, if set before Next, is every caller's, whatever its stream id.
+	Address string
 	// Refused, if set before Next, hears of each caller that the library turns away by itself.
 	Refused func(error)
 
@@ -103,7 +105,7 @@ func (l *Listener) answer(request gosrt.ConnRequest) (feed.Call, error) {
 		request.Reject(gosrt.REJX_BAD_MODE)
 		return nil, feed.ErrWantsToPlay
 	}
-	return &call{request: request, address: address, meter: feed.NewMeter(), proved: l.PicturesProved, ended: make(chan struct{})}, nil
+	return &call{request: request, address: cmp.Or(l.Address, address), meter: feed.NewMeter(), proved: l.PicturesProved, ended: make(chan struct{})}, nil
 }
 
 // parseStreamID takes a bare address, or SRT's access control form: #!::r=ADDRESS,m=publish.
