@@ -1,8 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"slices"
 	"testing"
@@ -15,6 +17,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/rtc/sdp"
 	"spillway.example/spillway/internal/sim/virtual"
 )
 
@@ -86,7 +89,7 @@ func TestChoicesThatASessionRefuses(t *testing.T) {
 			local.Lines = lines
 			grant := testkit.Must(dial.Signaller{Token: viewerToken}.Post(t.Context(), f.origin.self.URL+"/whep/cup/game", local.Offer(viewerLines)))
 			return func(body string, headers ...string) response {
-				return f.do(http.MethodPatch, grant.Location, body, append(headers, "Content-Type", "application/json")...)
+				return f.do(http.MethodPatch, grant.Location, body, append([]string{"Content-Type", "application/json", "Authorization", "Bearer " + viewerToken}, headers...)...)
 			}
 		}
 		const addBench = `{"streams":["game","bench"]}`
@@ -109,4 +112,51 @@ func TestChoicesThatASessionRefuses(t *testing.T) {
 			t.Errorf("the session has %q lines", lines)
 		}
 	})
+}
+
+func TestAStreamIsAddedOnlyWhileTheSessionsTokenCouldMoveItsViewer(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		f := newMigratingFleet(t)
+		ring := testkit.Must(secret.Load(f.secretFile))
+		sign := func(life time.Duration) string {
+			return testkit.Must(token.Sign(ring, token.Scope{Action: token.Watch, Broadcast: "cup"}, time.Now().Add(life)))
+		}
+		// A session that has moved on a token with a few seconds of its grace left stands for one that has played for six hours.
+		old := sign(-6*time.Hour + 10*time.Second)
+		_, holder, err := f.origin.verifier().Read(old, token.Scope{Action: token.Watch, Broadcast: "cup"}, time.Now().Add(-7*time.Hour))
+		ticket := testkit.Must(f.origin.verifier().SignTicket(token.Ticket{Broadcast: "cup", Edge: "far-1", Holder: holder, Client: token.ClientID(f.identity.Fingerprint())}, token.Ticket{}, time.Now()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		session := f.join(old, "?ticket="+ticket)
+		add := func(shown, streams string) response {
+			return f.do(http.MethodPatch, session.Grant.Location, `{"streams":[`+streams+`]}`, "Content-Type", "application/json", "Authorization", "Bearer "+shown)
+		}
+		f.expect(add("", `"game","bench"`), http.StatusUnauthorized, signal.Unauthorized)
+		f.expect(add(sign(time.Hour), `"game","bench"`), http.StatusUnauthorized, signal.Unauthorized)
+		f.expect(add(old, `"game","bench"`), http.StatusNoContent, "")
+		time.Sleep(12 * time.Second)
+		f.expect(add(old, `"game","bench","cam1"`), http.StatusUnauthorized, signal.Unauthorized)
+		f.expect(add(old, `"game","bench"`), http.StatusNoContent, "")
+	})
+}
+
+// join opens a session of the game that may add streams, and never asks again.
+func (f *migratingFleet) join(viewerToken, query string) *dial.Conn {
+	f.Helper()
+	f.web = &http.Client{Transport: withLines{}}
+	conn := testkit.Must(f.ask(viewerToken, query, dial.Options{}).Connect(f.Context(), ample))
+	f.Cleanup(conn.Abandon)
+	return conn
+}
+
+type withLines struct{}
+
+func (withLines) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodPost {
+		offer := bytes.Replace(testkit.Must(io.ReadAll(r.Body)), []byte("\r\nm="), []byte("\r\na="+sdp.Lines+"\r\nm="), 1)
+		r.Body, r.ContentLength = io.NopCloser(bytes.NewReader(offer)), int64(len(offer))
+	}
+	return http.DefaultClient.Do(r)
 }

@@ -5,8 +5,10 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/bulletin"
 )
@@ -18,6 +20,8 @@ type layersRequest struct {
 	Choice  signal.Choice
 	// Whole is set by every door but one of release 0.7.1, which passes on only the layers and the muting.
 	Whole bool `codec:",omitempty"`
+	// Token is the fingerprint of the request's token, if the choice names streams and the viewer could still move on that token.
+	Token string `codec:",omitempty"`
 }
 
 type layersReply struct {
@@ -41,6 +45,9 @@ func (d *Door) choose(w http.ResponseWriter, r *http.Request, request layersRequ
 	for i, layer := range c.Layer {
 		c.Layer[i] = min(layer, topLayer)
 	}
+	if len(c.Streams) > 0 {
+		request.Token = d.config.Tokens.InGrace(token.Bearer(r), time.Now())
+	}
 	reply, err := callToChange(d, r, layersCall, request)
 	if err != nil {
 		return err
@@ -57,13 +64,14 @@ func repeats(streams []string) bool {
 }
 
 func (d SessionService) setLayers(ctx context.Context, request layersRequest) (reply layersReply, err error) {
-	choice := request.Choice
+	choice, held := request.Choice, d.Holders.of(request.Session)
+	choice.Lapsed = held.holder.Token != "" && held.holder.Token != request.Token
 	switch {
 	case d.Edge == nil:
 		return reply, signal.Refuse(signal.BadRequest, "only a viewer's session has layers to choose")
 	case !request.Whole: // the viewer may have asked for its video back
 		choice.Pause, choice.Height = []bool{false}, []int{0}
-	case len(choice.Streams)+len(choice.Drop) > 0 && d.Holders.of(request.Session).narrowed():
+	case len(choice.Streams)+len(choice.Drop) > 0 && held.narrowed():
 		return reply, signal.Refuse(signal.Forbidden, "the session's new token is not for the whole broadcast")
 	}
 	reply.Lines, err = d.Edge.Choose(ctx, request.Session, choice)

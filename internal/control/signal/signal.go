@@ -99,6 +99,8 @@ type Choice struct {
 	// Streams names the session's streams in order, and then any that are to be added. After is as in a Subscription, and counts only for those.
 	Streams []string  `codec:",omitempty"`
 	After   []*uint32 `codec:",omitempty"`
+	// Lapsed says that no stream may be added, since the session's token no longer admits to any. The edge's own node sets it.
+	Lapsed bool `codec:"-" json:"-"`
 }
 
 // Grant is an accepted offer.

@@ -26,6 +26,7 @@ type tokenClaims struct {
 	Scope
 	jwt.RegisteredClaims
 	audiences, issuers names
+	public             bool // it is signed with one of the publicMethods
 }
 
 // UnmarshalJSON reads each claim by its own name. Left to encoding/json, a site's claim Stream would replace stream.

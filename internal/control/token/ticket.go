@@ -127,6 +127,14 @@ func (v Verifier) ReadTicket(text, broadcast string, now time.Time) Ticket {
 	return claims.Ticket
 }
 
+// InGrace returns the fingerprint of a token on which a seated viewer could still move, whatever its broadcast, or else "".
+func (v Verifier) InGrace(token string, now time.Time) string {
+	if _, err := v.parse(token, now, jwt.WithLeeway(moveGrace)); err != nil {
+		return ""
+	}
+	return fingerprint(token)
+}
+
 // CheckViewer returns the scope and holder of a token for watching the broadcast, which may be limited to one stream.
 // A viewer whose ticket was issued on this very token may move for a while after the token has expired.
 // One with a ticket of its own holder's is Returning.

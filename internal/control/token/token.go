@@ -97,16 +97,20 @@ func (v Verifier) Read(token string, wanted Scope, now time.Time) (Scope, signal
 	return v.read(token, wanted, now)
 }
 
-func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt.ParserOption) (Scope, signal.Holder, error) {
-	var claims tokenClaims
-	methods, keys := secretMethods, secretKeys(func() [][]byte { return keysFor(v.Ring, &claims) })
-	public := signedPublicly(token)
-	if public {
-		methods, keys = publicMethods, func(parsed *jwt.Token) (any, error) { return v.Issuer.key(parsed, &claims) }
+// parse checks a token's signature and dates. It returns the claims even beside an error.
+func (v Verifier) parse(token string, now time.Time, options ...jwt.ParserOption) (*tokenClaims, error) {
+	claims := &tokenClaims{public: signedPublicly(token)}
+	methods, keys := secretMethods, secretKeys(func() [][]byte { return keysFor(v.Ring, claims) })
+	if claims.public {
+		methods, keys = publicMethods, func(parsed *jwt.Token) (any, error) { return v.Issuer.key(parsed, claims) }
 	}
-	err := verifyWith(methods, keys, token, &claims, now, options...)
+	return claims, verifyWith(methods, keys, token, claims, now, options...)
+}
+
+func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt.ParserOption) (Scope, signal.Holder, error) {
+	claims, err := v.parse(token, now, options...)
 	keyless, _ := errors.AsType[*signal.Refusal](err)
-	foreign := v.Issuer.check(&claims, public)
+	foreign := v.Issuer.check(claims, claims.public)
 	holder := holderOf(token, claims.Subject)
 	mistyped, _ := errors.AsType[*json.UnmarshalTypeError](err)
 	early := errors.Is(err, jwt.ErrTokenNotValidYet) // it is well signed, and is told to wait only if nothing else is wrong
@@ -121,7 +125,7 @@ func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt
 		err = signal.Refuse(signal.Unauthorized, "the token is damaged or incomplete")
 	case keyless != nil:
 		err = keyless
-	case err != nil && !early && public:
+	case err != nil && !early && claims.public:
 		err = signal.Refuse(signal.Unauthorized, "the token has no exp, or none of the keys of --token-keys has signed it")
 	case err != nil && !early:
 		err = ErrSignature

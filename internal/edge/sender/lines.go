@@ -132,6 +132,9 @@ func (tx *Sender) check(choice signal.Choice) error {
 	if lines > len(tx.streams) && tx.lines.offer == nil {
 		return signal.Refuse(signal.Forbidden, "the session can take no other stream: that needs a=%s in its offer, a token for the whole broadcast, and nodes of release 0.8.0 or later", sdp.Lines)
 	}
+	if lines > len(tx.streams) && choice.Lapsed {
+		return signal.Refuse(signal.Unauthorized, "adding a stream needs the session's token, as Authorization: Bearer, and that may have expired 6 hours ago at most")
+	}
 	for i := len(tx.streams); i < lines; i++ {
 		p := tx.shared.Source.Publication(media.StreamID{Broadcast: tx.lines.broadcast, Stream: choice.Streams[i]})
 		if decoder := DecoderOf(tx.lines.offer, tx.lines.like(tx.lines.offer.Video, i)); p != nil && p.Codecs() != 0 && p.Codecs()&decoder.Codecs == 0 {
