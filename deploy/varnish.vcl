@@ -50,6 +50,9 @@ sub vcl_recv {
         set req.url = regsub(req.url, "^(/hls/[^/]+/[^/]+/).*", "\1access");
         if (req.http.X-Playlist ~ "[?&]token=") {
             set req.url = req.url + regsub(req.http.X-Playlist, "^.*?[?&](token=[^&]*).*", "?\1");
+            if (req.http.X-Playlist ~ "[?&]max_layer=") {
+                set req.url = req.url + regsub(req.http.X-Playlist, "^.*?[?&](max_layer=[^&]*).*", "&\1");
+            }
         }
     }
 }

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 )
@@ -15,6 +17,10 @@ type tokenCommand struct {
 	Broadcast string        `help:"The broadcast that it is for, or '*' for any. An admin, read or metrics token has none."`
 	Stream    string        `help:"The one stream that it is for (default: all of the broadcast's)."`
 	TTL       time.Duration `default:"12h" help:"How long it is good for."`
+	Until     time.Time     `placeholder:"TIME" help:"When its viewers' sessions end, such as 2030-06-01T21:00:00Z."`
+	Streams   []string      `placeholder:"NAME" help:"The streams that it may watch (default: all of the broadcast's)."`
+	MaxLayer  *float64      `placeholder:"N" help:"The highest layer that its viewers get, where 0 is the lowest."`
+	Screens   *float64      `placeholder:"N" help:"On how many screens its holder may watch at once. The newest go on."`
 	secretFlag
 }
 
@@ -33,9 +39,18 @@ func (c *tokenCommand) Run() error {
 	if err := token.CheckName(c.Holder); err != nil && c.Holder != "" {
 		return fmt.Errorf("--holder: %s", signal.AsRefusal(err).Detail)
 	}
-	signed, err := token.SignFor(ring, c.Holder, scope, time.Now().Add(c.TTL))
+	if c.Screens != nil && c.Holder == "" {
+		return errors.New("--screens needs --holder, which names the account")
+	}
+	limits := token.Limits{Streams: c.Streams, MaxLayer: c.MaxLayer, Screens: c.Screens}
+	if !c.Until.IsZero() {
+		if limits.Until = jwt.NewNumericDate(c.Until); !c.Until.After(time.Now()) {
+			return errors.New("--until has passed")
+		}
+	}
+	signed, err := token.SignWithin(ring, c.Holder, scope, limits, time.Now().Add(c.TTL))
 	if err != nil {
-		return err
+		return errors.New(signal.AsRefusal(err).Detail)
 	}
 	_, err = fmt.Println(signed)
 	return err

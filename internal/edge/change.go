@@ -48,13 +48,16 @@ func (e *Edge) ChangeDates(session string) *signal.ChangeDates {
 }
 
 // Renew tells a session's backups of its new token. A session that is ending, because that token does not cover it, does not migrate.
-func (e *Edge) Renew(ctx context.Context, session string, holder signal.Holder, serial uint32, ending bool) error {
+func (e *Edge) Renew(ctx context.Context, session string, holder signal.Holder, terms signal.Terms, serial uint32, ending bool) error {
 	v := e.roster.find(session)
 	if v == nil {
 		return errNoViewer
 	}
 	v.visit.Renew(holder)
-	return v.change(ctx, func(mono.Time) { v.cover.Renew(holder, serial, ending) })
+	return v.change(ctx, func(mono.Time) {
+		v.sender.SetTerms(terms)
+		v.cover.Renew(holder, serial, ending)
+	})
 }
 
 // EndSession ends a session at its viewer's request, and waits until no backup can take it over.

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -14,7 +15,7 @@ import (
 const newsEvery = 250 * time.Millisecond
 
 // Lister finds out which streams of some broadcasts are live, and returns nil if the node cannot say just now.
-// Its result lists those that a scope allows: one stream, or a whole broadcast if the scope names no stream.
+// Its result lists those that a scope allows: its Stream is a signal.StreamList.
 type Lister func(broadcasts []string) func(scope media.StreamID) bulletin.List
 
 // TellViewers has the edge tell the viewers that ask for it which streams are live, until it is closed.
@@ -53,6 +54,7 @@ func (e *Edge) tellViewers(list Lister, told map[media.StreamID]*bulletin.Bullet
 	}
 	for _, v := range listeners {
 		scope := v.entry.scope
+		scope.Stream = cmp.Or(scope.Stream, string(v.sender.Terms().Streams))
 		b := present[scope]
 		if b == nil {
 			text := listOf(scope).String()

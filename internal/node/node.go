@@ -26,6 +26,7 @@ import (
 	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/rpc"
+	"spillway.example/spillway/internal/control/screens"
 	"spillway.example/spillway/internal/control/seals"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
@@ -211,6 +212,10 @@ func (n *Node) serve() error {
 	p := n.plan
 	tokens := n.verifier()
 	n.holders = frontdoor.NewHolders(tokens, n.session)
+	if n.edge != nil {
+		n.holders.Edge, n.holders.Screens = n.edge, screens.New(n.peers(), n.edge)
+		n.runUntilClosed(n.holders.Screens.Run)
+	}
 	n.watchFiles()
 	if n.service().Open(n.calls); n.edge != nil {
 		n.edge.TellViewers(n.bulletins)

@@ -137,20 +137,30 @@ func (p *Packager) recordedIndex(ctx context.Context, request frontdoor.Playlist
 	} else if err != nil {
 		return nil, err
 	}
-	offers, err := fromDisk(p.archive, request.Stream.String()+"?"+keep(request.Query, "from", "to").Encode(), c.Offers)
-	query := keep(request.Query, "token", "from", "to", stills)
+	offers, err := p.recordedOffers(request, c)
+	query := keep(request.Query, "token", frontdoor.MaxLayerParameter, "from", "to", stills)
 	query.Set(recorder, p.config.Name)
 	query.Set(signingKey, p.keys.currentName())
-	return hls.Index(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
+	return hls.Index(hls.PreferAudio(hls.Lowest(offers, request.Layers), request.Query.Get("audio")), func(offer hls.Offer) string {
 		address := url.URL{Path: recordedPrefix + offer.Rendition.Playlist(), RawQuery: query.Encode()}
 		return address.String()
 	}), err
+}
+
+func (p *Packager) recordedOffers(request frontdoor.PlaylistRequest, c clip) ([]hls.Offer, error) {
+	return fromDisk(p.archive, request.Stream.String()+"?"+keep(request.Query, "from", "to").Encode(), c.Offers)
 }
 
 func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition hls.Rendition) ([]byte, error) {
 	c, err := p.readClip(request)
 	if err != nil {
 		return nil, err
+	}
+	if request.Layers > 0 {
+		offers, err := p.recordedOffers(request, c)
+		if err = cmp.Or(err, checkLayer(offers, request, rendition)); err != nil {
+			return nil, err
+		}
 	}
 	// Listing a recording of days takes the processor a while, so the viewers who ask meanwhile share the result.
 	key := fmt.Sprintf("%p %v %v %s", c.whole, c.ended, rendition, keep(request.Query, "from", "to", stills, signingKey).Encode())

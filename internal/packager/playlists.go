@@ -157,6 +157,7 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	if err != nil {
 		return nil, signal.Refuse(signal.UnsupportedCodec, "%v", err)
 	}
+	offers = hls.Lowest(offers, request.Layers)
 	shifts, write := url.Values{}, hls.Index
 	if forChromium { // which cannot choose an audio track, and so gets no commentaries
 		shifts, write = muxedShifts(soon, s, hls.PreferAudio(offers, request.Query.Get("audio"))), hls.MuxedIndex
@@ -179,7 +180,7 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	}
 	index := write(hls.PreferAudio(offers, request.Query.Get("audio")), func(offer hls.Offer) string {
 		address := url.URL{Path: offer.Rendition.Playlist()}
-		query := keep(request.Query, "token", continuous)
+		query := keep(request.Query, "token", frontdoor.MaxLayerParameter, continuous)
 		query.Set(lineage, offer.Lineage)
 		query.Set(signingKey, p.keys.currentName())
 		maps.Copy(query, shifts)
@@ -275,6 +276,9 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	}) && playlist.Entries == nil {
 		return nil, errNothingNew
 	}
+	if s.read(func(state *hls.Stream) { err = checkLayer(state.Layers(), request, rendition) }); err != nil {
+		return nil, err
+	}
 	if progress == hls.Foreign {
 		return nil, signal.Refuse(signal.NotFound, "this packager cannot continue the playlist; ask another, or start again from index.m3u8")
 	}
@@ -292,6 +296,14 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	}
 	playlist.SetBack(media.Position(secondsAhead) * media.Second)
 	return &playlist, nil
+}
+
+// checkLayer refuses a rendition that is above the layers which a request may have.
+func checkLayer(offers []hls.Offer, request frontdoor.PlaylistRequest, rendition hls.Rendition) error {
+	if request.Layers == 0 || !rendition.IsVideo() || slices.ContainsFunc(hls.Lowest(offers, request.Layers), func(o hls.Offer) bool { return o.Rendition == rendition }) {
+		return nil
+	}
+	return signal.Refuse(signal.Forbidden, "%v is not among the layers up to %s=%d", rendition, frontdoor.MaxLayerParameter, request.Layers-1)
 }
 
 // readTarget reads the parameters of a blocking reload.

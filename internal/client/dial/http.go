@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"spillway.example/spillway/internal/control/signal"
 )
 
 // maxBody bounds what is read of a response. An answer with sixteen lines is about 15 kB.
@@ -48,13 +50,14 @@ type Signaller struct {
 // Grant is an accepted offer. Other servers leave Spillway's own fields empty.
 type Grant struct {
 	Answer   *Answer
-	Location string   // the session's absolute URL
-	Node     string   // the edge or origin that holds the session
-	Ticket   string   // shown when moving to another edge
-	Resume   string   // what a sender gives as resume= when it publishes again
-	NotLive  []string // streams that will start when their sender does
-	Keyless  []string // and those that are live, but will start only at their next keyframe
-	Doors    []string // base URLs of other front doors
+	Location string            // the session's absolute URL
+	Node     string            // the edge or origin that holds the session
+	Ticket   string            // shown when moving to another edge
+	Resume   string            // what a sender gives as resume= when it publishes again
+	NotLive  []string          // streams that will start when their sender does
+	Keyless  []string          // and those that are live, but will start only at their next keyframe
+	Only     signal.StreamList // that the session may add, if its token lists some
+	Doors    []string          // base URLs of other front doors
 	// MinBitrate is what the pictures' lowest layers take together, in bit/s.
 	MinBitrate int
 	// Stagger is how much longer than others a viewer should bear its edge's silence, so that they do not all move at once.
@@ -117,6 +120,7 @@ func (s Signaller) Post(ctx context.Context, endpoint, offer string) (*Grant, er
 	if notLive := response.header.Get("Spillway-Not-Live"); notLive != "" {
 		grant.NotLive = strings.Split(notLive, ",")
 	}
+	grant.Only = signal.StreamList(response.header.Get("Spillway-Only"))
 	if keyless := response.header.Get("Spillway-Keyless"); keyless != "" {
 		grant.Keyless = strings.Split(keyless, ",")
 	}

@@ -21,8 +21,9 @@ var ErrFixedStreams = errors.New("streams cannot be added: that needs a token fo
 
 // wishing is the viewer's side of that.
 type wishing struct {
-	revision uint32 // of its wishes
-	mayAdd   bool   // a session has allowed it to add lines
+	revision uint32            // of its wishes
+	mayAdd   bool              // a session has allowed it to add lines
+	only     signal.StreamList // that its token allows
 	waiters  []waiter
 }
 
@@ -64,6 +65,11 @@ func (v *Viewer) Want(now mono.Time, wishes []Wish, done func(error)) error {
 	}
 	if target.streams > was.streams && !v.wishing.mayAdd {
 		return ErrFixedStreams
+	}
+	for _, added := range target.wanted[was.streams:] {
+		if err := v.wishing.only.Allows(added.Stream); err != nil {
+			return err
+		}
 	}
 	for stream := was.streams; stream < target.streams; stream++ {
 		v.addStream(stream)

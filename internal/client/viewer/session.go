@@ -82,7 +82,7 @@ func newSession(now, startAt mono.Time, v *Viewer, asked offered, grant *dial.Gr
 		overlaps: slices.ContainsFunc(asked.named, func(last media.Sighting) bool { return last.Age == media.StillPlaying }),
 		tracks:   make([]receiveTrack, len(v.config.Offer.lines)), lines: asked.lines,
 	}
-	v.wishing.mayAdd = v.wishing.mayAdd || grant.Answer.LateBase != 0
+	v.wishing.mayAdd, v.wishing.only = v.wishing.mayAdd || grant.Answer.LateBase != 0, grant.Only
 	for i, offered := range v.config.Offer.lines {
 		t := &s.tracks[i]
 		*t = receiveTrack{session: s, line: i, stream: i % v.config.Target.streams, audio: offered.Audio}

@@ -58,7 +58,7 @@ func (d *Door) checkOwner(r *http.Request, c *caller, sdp string) error {
 	if c.replaces != "" {
 		c.ticket = token.Ticket{} // it is not leaving that edge
 	}
-	c.played, c.replaces = false, ""
+	c.played, c.replaces, c.ticket.Screen = false, "", 0
 	if d.config.Public {
 		return nil
 	}

@@ -108,7 +108,9 @@ func (o *changeOrder) of(session string) *lastChanges {
 // serveChanges makes the endpoint answer the calls that change a session.
 func (d SessionService) serveChanges(calls *rpc.Endpoint) {
 	order := &changeOrder{edge: d.Edge, sessions: map[string]*lastChanges{}}
-	renewCall.Handle(calls, inOrder(order, d.renew, func(renewReply) bool { return true }))
+	renew := inOrder(order, d.renew, func(renewReply) bool { return true })
+	renewCall.Handle(calls, renew)
+	renewOnTermsCall.Handle(calls, renew)
 	layersCall.Handle(calls, inOrder(order, d.setLayers, func(layersReply) bool { return true }))
 	iceCall.Handle(calls, inOrder(order, d.patchICE, func(reply iceReply) bool { return reply.Fragment != "" })) // candidates have no order
 }

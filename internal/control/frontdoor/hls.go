@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
@@ -19,7 +20,9 @@ const (
 	// maxHLSServers is how many addresses of packagers or CDNs a player is given.
 	maxHLSServers = 4
 	// cacheAccess is how long a cache may remember that a token is good. A revocation takes that much longer behind it.
-	cacheAccess = "max-age=10"
+	cacheAccess = 10 * time.Second
+	// MaxLayerParameter gives the highest layer in the addresses of playlists, so that a cache keeps them apart for a token that has one.
+	MaxLayerParameter = "max_layer"
 )
 
 // Packager serves HLS. Its methods write nothing if they return an error.
@@ -45,6 +48,7 @@ type PlaylistRequest struct {
 	Name   string
 	Query  url.Values
 	Scope  token.Scope
+	Layers int // how many of the lowest may be served; zero for all
 }
 
 // routeHLS adds the /hls/ addresses. Their requests wait for parts, so they are counted apart from offers.
@@ -94,7 +98,25 @@ func (d *Door) readPlaylistRequest(r *http.Request) (request PlaylistRequest, er
 	if request.Scope, err = d.checkHLSToken(r, request.Query); err != nil {
 		return request, err
 	}
-	return request, request.Scope.Allows(request.Stream.Stream)
+	return request, cmp.Or(request.Scope.Allows(request.Stream.Stream), request.limitLayers())
+}
+
+// limitLayers takes the lower of the address's limit and the token's, and puts that in the query.
+func (p *PlaylistRequest) limitLayers() error {
+	if p.Query.Has(MaxLayerParameter) {
+		highest, err := strconv.ParseUint(p.Query.Get(MaxLayerParameter), 10, 8)
+		if p.Layers = int(highest) + 1; err != nil {
+			return signal.Refuse(signal.BadRequest, "%s= must be a layer's number, from 0", MaxLayerParameter)
+		}
+	}
+	if allowed := p.Scope.Terms.Layers; allowed > 0 && (p.Layers == 0 || p.Layers > allowed) {
+		if p.Name == "" { // a cache asks, and would then serve its copy of any layer
+			return signal.Refuse(signal.Forbidden, "the token allows only addresses with %s=%d or lower", MaxLayerParameter, allowed-1)
+		}
+		p.Layers = allowed
+		p.Query.Set(MaxLayerParameter, strconv.Itoa(allowed-1))
+	}
+	return nil
 }
 
 // checkHLSToken also puts the token in the query, so that the addresses in a playlist have it.
@@ -108,6 +130,9 @@ func (d *Door) checkHLSToken(r *http.Request, query url.Values) (scope token.Sco
 	}
 	query.Set("token", shown)
 	scope, _, err = d.config.Tokens.CheckViewer(shown, token.Ticket{}, r.PathValue("broadcast"), time.Now())
+	if scope.Terms.Screens > 0 && err == nil {
+		err = signal.Refuse(signal.Forbidden, "a token with screens opens no HLS, since a cache cannot count them")
+	}
 	return scope, err
 }
 
@@ -141,11 +166,16 @@ func (d *Door) listRecordings(w http.ResponseWriter, r *http.Request) error {
 
 // checkAccess tells a cache whether a token allows a stream. Any door answers, so the packager's load need not grow with the audience.
 func (d *Door) checkAccess(w http.ResponseWriter, r *http.Request) error {
-	if _, err := d.readPlaylistRequest(r); err != nil {
+	request, err := d.readPlaylistRequest(r)
+	if err != nil {
 		return err
 	}
+	life := cacheAccess
+	if until := request.Scope.Terms.Until; until != 0 {
+		life = min(life, time.Until(time.Unix(until, 0)))
+	}
 	w.Header().Set("Vary", "Authorization")
-	w.Header().Set("Cache-Control", cacheAccess)
+	w.Header().Set("Cache-Control", "max-age="+strconv.Itoa(int(life.Seconds())))
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }

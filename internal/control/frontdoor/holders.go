@@ -7,12 +7,17 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/screens"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 )
 
 // Holders knows on which token each of a node's sessions runs, so that a revocation can end them.
 type Holders struct {
+	// These are set before the first session, if the node is an edge.
+	Edge    screens.Edge
+	Screens *screens.Service
+
 	tokens  token.Verifier
 	session func(id string) (Session, bool)
 
@@ -23,8 +28,12 @@ type Holders struct {
 
 // holding is what entitles one session.
 type holding struct {
-	needs  token.Scope // the narrowest that covers the session
-	holder signal.Holder
+	needs   token.Scope       // its action, its broadcast, and a sender's stream
+	streams signal.StreamList // that it has or may add
+	open    bool              // it may add any
+	terms   signal.Terms
+	alarm   *time.Timer // for the end of its time
+	holder  signal.Holder
 	// narrower is the holder of a renewed token that does not cover the session, or zero. The session is about to end.
 	narrower signal.Holder
 	// revoked is the refusal for which the session was ended, or nil.
@@ -47,8 +56,12 @@ func (h holding) owesReason() bool {
 
 func viewerHolding(request signal.WatchRequest) holding {
 	held := holding{needs: token.Scope{Action: token.Watch, Broadcast: request.Broadcast}, holder: request.Holder}
-	if len(request.Streams) == 1 && !request.Open {
-		held.needs.Stream = request.Streams[0].Stream
+	if held.terms, held.streams, held.open = request.Terms, request.Terms.Streams, request.Open; !request.Open {
+		names := make([]string, len(request.Streams))
+		for i, wanted := range request.Streams {
+			names[i] = wanted.Stream
+		}
+		held.streams = signal.ListStreams(names)
 	}
 	return held
 }
@@ -72,8 +85,12 @@ func (h *Holders) add(session string, held holding) error {
 		})
 		h.pruneAt = 2*len(h.holdings) + 1
 	}
+	var err error
+	if held.terms.Limit() {
+		err = h.bind(session, &held, held.terms)
+	}
 	h.holdings[session] = held
-	return h.tokens.CheckHolder(held.holder)
+	return cmp.Or(h.tokens.CheckHolder(held.holder), err)
 }
 
 // renew puts a session on another token. A revoked one ends the session, and any other that is refused changes nothing.
@@ -105,10 +122,18 @@ func (h *Holders) rebind(id, shown string, serial uint32) error {
 		return signal.Refuse(signal.BadRequest, "nothing was changed, because the session has had a renewal with the serial %d", held.renewal)
 	case err != nil:
 		return err
-	case scope.Allows(held.needs.Stream) == nil:
-		held.holder, held.narrower = holder, signal.Holder{}
-	case held.needs.Action == token.Publish: // a link that is pasted by mistake must not end a broadcast
-		return scope.Allows(held.needs.Stream)
+	case held.needs.Action == token.Publish:
+		if err := scope.Allows(held.needs.Stream); err != nil { // a link that is pasted by mistake must not end a broadcast
+			return err
+		}
+		held.holder = holder
+	case scope.Only().Covers(held.streams) && (held.terms.Limit() || !scope.Terms.Limit()): // one that began without terms may have backups that know of none
+		if err := h.bind(id, &held, renewedTerms(held.terms, scope)); err != nil {
+			return err
+		}
+		if held.holder, held.narrower = holder, (signal.Holder{}); held.open {
+			held.streams = scope.Only()
+		}
 	default:
 		if !held.narrowed() {
 			held.endsAt = mono.Now().Add(signal.LongestOverlap)
@@ -143,12 +168,16 @@ func (h *Holders) endIfNarrowed(id string) {
 	}
 }
 
-// Adopt registers a session that has migrated from another edge, and ends it if its holder is revoked.
+// Adopt registers a session that has migrated from another edge, and ends it if its holder is revoked or its terms say so.
 func (h *Holders) Adopt(id string, request signal.WatchRequest, inherited signal.Inheritance) {
+	request.Terms = inherited.Terms
 	held := viewerHolding(request)
 	held.client, held.renewal = token.ClientID(inherited.Fingerprint), inherited.Renewal
-	if session, lives := h.session(id); lives && h.add(id, held) != nil {
-		session.Close()
+	if _, lives := h.session(id); !lives {
+		return
+	}
+	if refusal := signal.AsRefusal(h.add(id, held)); refusal != nil {
+		h.Edge.EndFor(id, refusal.Reason)
 	}
 }
 

@@ -72,17 +72,17 @@ func (d SessionService) setLayers(ctx context.Context, request layersRequest) (r
 	case !request.Whole: // the viewer may have asked for its video back
 		choice.Pause, choice.Height = []bool{false}, []int{0}
 	case len(choice.Streams)+len(choice.Drop) > 0 && held.narrowed():
-		return reply, signal.Refuse(signal.Forbidden, "the session's new token is not for the whole broadcast")
+		return reply, signal.Refuse(signal.Forbidden, "the session's new token allows less than its last")
 	}
 	reply.Lines, err = d.Edge.Choose(ctx, request.Session, choice)
 	return reply, err
 }
 
-// Bulletin returns what an edge tells its viewers of a listing: what GET /streams would show to a token for one stream, or for the broadcast if the scope names none.
+// Bulletin returns what an edge tells its viewers of a listing: what GET /streams would show to a token for the scope's signal.StreamList.
 func (l Listing) Bulletin(scope media.StreamID) bulletin.List {
 	list, names := bulletin.List{Partial: l.Partial}, []string(nil)
 	for _, id := range l.Streams {
-		if id == scope || scope == (media.StreamID{Broadcast: id.Broadcast}) {
+		if id.Broadcast == scope.Broadcast && signal.StreamList(scope.Stream).Has(id.Stream) {
 			names, list.Streams = append(names, id.Stream), append(list.Streams, bulletin.Stream{Name: id.Stream})
 		}
 	}

@@ -128,8 +128,9 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	request.Moved, request.Replaces, request.Vouched = caller.moved(), caller.replaces, caller.comesFrom(d.config.Members())
+	request.Terms = caller.terms()
 	request.Follows = sdp.HasFlag(request.Offer, sdp.Lines)
-	request.Open = request.Follows && caller.scope.Stream == ""
+	request.Open = request.Follows && !caller.scope.Only().Sole()
 	request.Unpinned, request.Home = !query.Has("edge"), d.homeOf(caller.ticket, request)
 	stalled := query.Has("stalled") && request.Moved
 	if stalled && !d.mayLeave(caller.ticket.Edge) {
@@ -141,7 +142,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	left := caller.left()
 	fled := left.Edges()
 	caller.came = mono.Now().Add(-intake.Waited(r))
-	edge, reply, err := d.seat(r.Context(), caller, request)
+	edge, reply, err := d.seatScreen(r.Context(), caller, request)
 	if err == nil && request.Moved && (reply.Load.Queued || !reply.Load.HasRoomFor(false, reply.Needs)) && d.neverConnected(r.Context(), caller.ticket.Played) {
 		d.abandon(edge, reply.Grant.Session) // its seat was one that no newcomer could have had
 		caller.played, request.Moved = false, false
@@ -154,7 +155,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		d.abandon(edge, reply.Grant.Session)
 		return errNoBetterEdge
 	}
-	ticket := token.Ticket{Broadcast: broadcast, Edge: edge, Backups: strings.Join(reply.Grant.Backups, ","), Holder: caller.holder, Played: token.Stay{Edge: edge, Serial: reply.Grant.Serial}}
+	ticket := token.Ticket{Broadcast: broadcast, Edge: edge, Backups: strings.Join(reply.Grant.Backups, ","), Holder: caller.holder, Screen: request.Terms.Screen, Played: token.Stay{Edge: edge, Serial: reply.Grant.Serial}}
 	if ticket.Home = request.Home; stillPlays(request) && d.zoneOf(edge) == caller.ticket.Home && d.zoneOf(left.Edge) != caller.ticket.Home {
 		ticket.Abroad = d.zoneOf(left.Edge)
 	}
@@ -172,6 +173,9 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	w.Header().Set("Spillway-Stagger", strconv.FormatInt(stagger(reply.Grant, d.neighbours()).Milliseconds(), 10))
 	if held := mono.Now().Sub(caller.came); held >= notablyHeld {
 		w.Header().Set("Spillway-Held", strconv.FormatInt(held.Milliseconds(), 10))
+	}
+	if only := request.Terms.Streams; only != "" {
+		w.Header().Set("Spillway-Only", string(only))
 	}
 	if len(reply.Grant.NotLive) > 0 {
 		w.Header().Set("Spillway-Not-Live", strings.Join(reply.Grant.NotLive, ","))
@@ -199,7 +203,7 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 			if nameless {
 				request.Waited = time.Since(came)
 			}
-			reply, err := watchCall.Call(ctx, d.config.Calls, node, request)
+			reply, err := d.askToWatch(ctx, node, request)
 			if signal.IsRefusal(err) && signal.AsRefusal(err).Partial {
 				partial.Store(new(node))
 			}
@@ -211,7 +215,7 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 			Returns: caller.returns, Stumbled: caller.stumbled, Came: caller.came, Subject: subject(request), Caller: caller.name, Ask: ask, Undo: d.abandon,
 		}
 	}
-	whole := d.fleeing(caller.left().Edges(), fleet.Edge, offer(d.allowed(d.known(caller.prefer, fleet.Edge)), request))
+	whole := d.fleeing(caller.left().Edges(), fleet.Edge, offer(d.firstFor(request, d.allowed(d.known(caller.prefer, fleet.Edge)), caller.left().Edges()), request))
 	whole.MayRetry = caller.left().MayRetry()
 	edge, reply, err = d.placeViewer(ctx, whole)
 	if partial.Load() == nil || err == nil && !slices.Contains(whole.Doubts, edge) {

@@ -24,7 +24,11 @@ type renewReply struct {
 // renewToken puts the session on the request's token. The node that holds the session checks it, since only that knows what it must allow.
 // A viewer gets a new ticket, because its last one falls with the old token.
 func (d *Door) renewToken(w http.ResponseWriter, r *http.Request, serial uint32) error {
-	reply, err := callToChange(d, r, renewCall, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r), Serial: serial})
+	call := renewCall
+	if token.HasLimits(token.Bearer(r)) {
+		call = renewOnTermsCall
+	}
+	reply, err := callToChange(d, r, call, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r), Serial: serial})
 	if err != nil {
 		return err
 	}
@@ -52,7 +56,7 @@ func (d SessionService) renew(ctx context.Context, request renewRequest) (reply 
 		case token.Publish:
 			d.Origin.Renew(id, held.holder)
 		case token.Watch:
-			reply.Ticket, err = d.ticket(held), d.Edge.Renew(ctx, id, held.holder, held.renewal, held.narrowed())
+			reply.Ticket, err = d.ticket(held), d.Edge.Renew(ctx, id, held.holder, held.terms, held.renewal, held.narrowed())
 		default: // it has ended
 		}
 	}
@@ -60,7 +64,7 @@ func (d SessionService) renew(ctx context.Context, request renewRequest) (reply 
 }
 
 func (d SessionService) ticket(held holding) *token.Ticket {
-	ticket := &token.Ticket{Broadcast: held.needs.Broadcast, Holder: cmp.Or(held.narrower, held.holder), Client: held.client}
+	ticket := &token.Ticket{Broadcast: held.needs.Broadcast, Holder: cmp.Or(held.narrower, held.holder), Client: held.client, Screen: held.terms.Screen}
 	if held.offer != 0 {
 		ticket.Played = token.Stay{Edge: d.Name, Serial: held.offer}
 	}

@@ -52,7 +52,7 @@ type Edge interface {
 	Watch(signal.WatchRequest) (signal.Grant, error)
 	// These three return once the change would outlast the edge's failure.
 	Choose(ctx context.Context, session string, choice signal.Choice) (lines int, err error)
-	Renew(ctx context.Context, session string, holder signal.Holder, serial uint32, ending bool) error
+	Renew(ctx context.Context, session string, holder signal.Holder, terms signal.Terms, serial uint32, ending bool) error
 	EndSession(ctx context.Context, session string) error
 
 	ChangeDates(session string) *signal.ChangeDates
@@ -107,6 +107,10 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 	d.restarting = new(sync.Mutex)
 	if d.Edge != nil {
 		watchCall.Handle(calls, d.watch)
+		watchOnTermsCall.Handle(calls, func(ctx context.Context, w watchOnTerms) (placement.Reply, error) {
+			w.Request.Terms = w.Terms
+			return d.watch(ctx, w.Request)
+		})
 		noShowCall.Handle(calls, func(_ context.Context, serial uint64) (bool, error) { return d.Edge.NeverConnected(serial), nil })
 		streamsCall.Handle(calls, func(_ context.Context, r listingRequest) (Listing, error) { return d.Streams(r.Broadcasts) })
 	}

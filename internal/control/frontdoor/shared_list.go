@@ -29,16 +29,21 @@ const (
 // pass is the part of a shared address that strangers cannot guess.
 func pass(key []byte, broadcast string, scope token.Scope, at time.Time) string {
 	mac := hmac.New(sha256.New, key)
-	fmt.Fprintf(mac, "%s/%s/%d", broadcast, scope.Stream, at.Truncate(passPeriod).Unix())
+	fmt.Fprintf(mac, "%s/%s/%d", broadcast, scope.Only(), at.Truncate(passPeriod).Unix())
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:passBytes])
 }
 
 // sharedAddress returns a path without the door's prefix. Every door answers for it.
 func (d *Door) sharedAddress(broadcast string, scope token.Scope, now time.Time) string {
 	address := url.URL{Path: "/streams/" + broadcast + "/" + pass(d.config.Tokens.Ring.Keys(secret.SharedLists)[0], broadcast, scope, now)}
-	if scope.Stream != "" {
-		address.RawQuery = url.Values{"stream": {scope.Stream}}.Encode()
+	query := url.Values{}
+	if only := scope.Only(); only != "" {
+		query.Set("stream", string(only))
 	}
+	if scope.Terms.Screens > 0 {
+		query.Set("hls", "0")
+	}
+	address.RawQuery = query.Encode()
 	return address.String()
 }
 
@@ -55,7 +60,10 @@ func (d *Door) accepts(shown, broadcast string, scope token.Scope, now time.Time
 
 // listShared answers with nothing that depends on the viewer, and so names no other doors.
 func (d *Door) listShared(w http.ResponseWriter, r *http.Request) error {
-	broadcast, scope := r.PathValue("broadcast"), token.Scope{Stream: r.URL.Query().Get("stream")}
+	broadcast, scope := r.PathValue("broadcast"), token.Scope{Terms: signal.Terms{Streams: signal.StreamList(r.URL.Query().Get("stream"))}}
+	if r.URL.Query().Has("hls") {
+		scope.Terms.Screens = 1
+	}
 	if err := checkNames(broadcast); err != nil {
 		return err
 	}

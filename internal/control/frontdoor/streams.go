@@ -107,8 +107,11 @@ func (d *Door) list(r *http.Request, broadcast string, scope token.Scope) (strea
 }
 
 func (l streamList) write(w http.ResponseWriter, scope token.Scope) {
-	if scope.Stream != "" {
-		w.Header().Set("Spillway-Only", scope.Stream)
+	if only := scope.Only(); only != "" {
+		w.Header().Set("Spillway-Only", string(only))
+	}
+	if scope.Terms.Screens > 0 { // its player must not fall back to what it cannot open
+		l.HLS = nil
 	}
 	w.Header().Set("Content-Type", jsonType)
 	_ = json.NewEncoder(w).Encode(l) // fails only if the client has gone

@@ -14,5 +14,6 @@ func (h Holder) String() string { return cmp.Or(h.Name, h.Token) }
 // Inheritance is what the node that takes a viewer's session over must know to renew its token.
 type Inheritance struct {
 	Renewal     uint32 // the serial number of the latest renewal
+	Terms       Terms
 	Fingerprint string // of the viewer's DTLS certificate
 }

@@ -27,6 +27,8 @@ const (
 	Unauthorized     Reason = "unauthorized"
 	Forbidden        Reason = "forbidden"
 	Revoked          Reason = "revoked"
+	TimeUp           Reason = "time-up"          // the token's until has passed
+	TooManyScreens   Reason = "too-many-screens" // newer screens of the viewer's account have taken its place
 	BadRequest       Reason = "bad-request"
 	BadOffer         Reason = "bad-offer"
 	UnsupportedCodec Reason = "unsupported-codec"
@@ -123,7 +125,7 @@ func (r Reason) status() int {
 		return http.StatusConflict
 	case Unauthorized:
 		return http.StatusUnauthorized
-	case Forbidden, Revoked:
+	case Forbidden, Revoked, TimeUp, TooManyScreens:
 		return http.StatusForbidden
 	case UnsupportedCodec, UnexpectedSDP:
 		return http.StatusUnprocessableEntity

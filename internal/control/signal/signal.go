@@ -56,13 +56,14 @@ type WatchRequest struct {
 	PlayoutDelay time.Duration `codec:",omitempty"`
 	// Vouched says that the viewer's ticket names only edges that the door knows of. So it comes from no part of the fleet that has gone unnoticed.
 	Vouched bool `codec:",omitempty"`
-	// Follows says that the viewer is to be told which streams are live. With Open it may add streams, since its token is for the whole broadcast.
+	// Follows says that the viewer is to be told which streams are live. With Open it may add streams, since its token is for several.
 	Follows, Open bool `codec:",omitempty"`
 	// Chromium says that the request's User-Agent is of that family of browsers.
 	Chromium bool `codec:",omitempty"`
 	// Unpinned says that the viewer has not asked for this edge by name, so it may be asked to move to its Home zone, or to an emptier edge.
 	Unpinned bool   `codec:",omitempty"`
 	Home     string `codec:",omitempty"`
+	Terms    Terms  `codec:"-"`
 }
 
 // The limits of WatchRequest.PlayoutDelay. At zero, a browser would stop keeping audio and video in step.

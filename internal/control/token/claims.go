@@ -24,6 +24,7 @@ const (
 // tokenClaims is the body of a token. Of the registered claims, nodes read only sub, exp, nbf, aud and iss, and all but the dates may have any type.
 type tokenClaims struct {
 	Scope
+	Limits
 	jwt.RegisteredClaims
 	audiences, issuers names
 	public             bool // it is signed with one of the publicMethods
@@ -39,7 +40,10 @@ func (c *tokenClaims) UnmarshalJSON(body []byte) error {
 	err := cmp.Or(
 		readClaim(claims, "action", &c.Action), readClaim(claims, "broadcast", &c.Broadcast), readClaim(claims, "stream", &c.Stream),
 		readClaim(claims, "sub", (*subject)(&c.Subject)), readClaim(claims, "exp", &expires), readClaim(claims, "nbf", &starts),
-		readClaim(claims, "aud", &c.audiences), readClaim(claims, "iss", &c.issuers))
+		readClaim(claims, "aud", &c.audiences), readClaim(claims, "iss", &c.issuers), c.read(claims))
+	if c.Action == limitedWatch {
+		c.Action = Watch
+	}
 	c.ExpiresAt, c.NotBefore = expires.at, starts.at
 	return err
 }
@@ -117,4 +121,16 @@ func digits(number string) string {
 	}
 	whole, _ := value.Int(nil)
 	return whole.String()
+}
+
+// kindOf names what a claim must be, as JSON has it.
+func kindOf(wanted reflect.Type) string {
+	switch kind := wanted.Kind(); kind {
+	case reflect.Slice:
+		return "list"
+	case reflect.Float64:
+		return "number"
+	default:
+		return kind.String()
+	}
 }

@@ -32,10 +32,11 @@ type Ticket struct {
 	Backups   string        `json:"backups,omitempty"` // the edges to which the session may migrate, with commas
 	Before    string        `json:"before,omitempty"`  // the edges that the viewer has left after brief stays in a row, oldest first, with commas
 	Holder    signal.Holder `json:"for,omitzero"`
-	Played    Stay          `json:"played,omitzero"`  // the session that makes a mover of the viewer, if it says that it has played
-	Client    string        `json:"client,omitempty"` // that client's DTLS certificate, as ClientID gives it
-	Home      string        `json:"home,omitempty"`   // the zone to which the viewer is to return
-	Abroad    string        `json:"abroad,omitempty"` // the zone from which this session has brought it back
+	Played    Stay          `json:"played,omitzero"`                     // the session that makes a mover of the viewer, if it says that it has played
+	Client    string        `json:"client,omitempty"`                    // that client's DTLS certificate, as ClientID gives it
+	Home      string        `json:"home,omitempty"`                      // the zone to which the viewer is to return
+	Abroad    string        `json:"abroad,omitempty"`                    // the zone from which this session has brought it back
+	Screen    int64         `json:"screen,omitempty" codec:",omitempty"` // as in signal.Terms
 
 	justTried bool // it was read within retryAfter of its issue
 	brief     bool // it was read within briefStay of its issue

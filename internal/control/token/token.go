@@ -46,6 +46,8 @@ type Scope struct {
 	Action    Action `json:"action"`
 	Broadcast string `json:"broadcast"`
 	Stream    string `json:"stream,omitempty"` // empty for all of them
+
+	Terms signal.Terms `json:"-"` // what a token that has been read makes of its Limits
 }
 
 // Sign returns a token for the scope that names no holder.
@@ -55,8 +57,19 @@ func Sign(ring *secret.Ring, scope Scope, expires time.Time) (string, error) {
 
 // SignFor returns a token that names its holder, who can then be revoked by that name.
 func SignFor(ring *secret.Ring, holder string, scope Scope, expires time.Time) (string, error) {
-	claims := tokenClaims{Scope: scope, RegisteredClaims: expiring(expires)}
+	return SignWithin(ring, holder, scope, Limits{}, expires)
+}
+
+// SignWithin is SignFor with limits. It returns a *signal.Refusal if nodes would not accept them.
+func SignWithin(ring *secret.Ring, holder string, scope Scope, limits Limits, expires time.Time) (string, error) {
+	claims := tokenClaims{Scope: scope, Limits: limits, RegisteredClaims: expiring(expires)}
 	claims.Subject, claims.ID = holder, rand.Text()[:idLength]
+	if _, err := claims.terms(); err != nil {
+		return "", err
+	}
+	if limits.any() {
+		claims.Action = limitedWatch
+	}
 	return sign(ring, secret.Tokens, claims)
 }
 
@@ -65,8 +78,11 @@ func (s Scope) Allows(stream string) error {
 	if s.Stream != "" && s.Stream != stream {
 		return signal.Refuse(signal.Forbidden, "the token is only for the stream %q", s.Stream)
 	}
-	return nil
+	return s.Terms.Streams.Allows(stream)
 }
+
+// Only returns the streams that it allows.
+func (s Scope) Only() signal.StreamList { return cmp.Or(signal.StreamList(s.Stream), s.Terms.Streams) }
 
 // ErrSignature refuses a token that no secret of this node has signed. It is the one refusal that a stale secret can cause.
 var ErrSignature error = signal.Refuse(signal.Unauthorized, "the token is not one of this cluster's")
@@ -112,15 +128,20 @@ func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt
 	keyless, _ := errors.AsType[*signal.Refusal](err)
 	foreign := v.Issuer.check(claims, claims.public)
 	holder := holderOf(token, claims.Subject)
+	terms, senseless := claims.terms()
+	claims.Terms = terms
+	timeUp := terms.CheckTime(now)
 	mistyped, _ := errors.AsType[*json.UnmarshalTypeError](err)
 	early := errors.Is(err, jwt.ErrTokenNotValidYet) // it is well signed, and is told to wait only if nothing else is wrong
 	switch {
 	case token == "":
 		err = signal.Refuse(signal.Unauthorized, "a token for the action %q is needed, as Authorization: Bearer", wanted.Action)
+	case errors.Is(err, jwt.ErrTokenExpired) && timeUp != nil:
+		err = timeUp
 	case errors.Is(err, jwt.ErrTokenExpired):
 		err = &signal.Refusal{Reason: signal.Unauthorized, Expired: true, Detail: "the token has expired"}
 	case mistyped != nil && mistyped.Field != "":
-		err = signal.Refuse(signal.Unauthorized, "the token's claim %q must be a %s", mistyped.Field, mistyped.Type.Kind())
+		err = signal.Refuse(signal.Unauthorized, "the token's claim %q must be a %s", mistyped.Field, kindOf(mistyped.Type))
 	case errors.Is(err, jwt.ErrTokenMalformed):
 		err = signal.Refuse(signal.Unauthorized, "the token is damaged or incomplete")
 	case keyless != nil:
@@ -135,6 +156,8 @@ func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt
 		err = signal.Refuse(signal.Forbidden, "the token is for the action %q, not %q", claims.Action, wanted.Action)
 	case claims.Broadcast != AnyBroadcast && claims.Broadcast != wanted.Broadcast:
 		err = signal.Refuse(signal.Forbidden, "the token is for another broadcast")
+	case senseless != nil || timeUp != nil:
+		err = cmp.Or(senseless, timeUp)
 	case early:
 		err = cmp.Or(v.CheckHolder(holder), error(refuseEarly(claims.NotBefore.Time, now)))
 	default:

@@ -17,7 +17,7 @@ func (c *Cover) Postpone() { c.backups.Postpone() }
 // on the goroutine that made the grant. The partner is the session whose seat this one shares, if any.
 func (c *Cover) Introduce(session *transport.Session, grant *signal.Grant, partner string) {
 	viewing := c.viewing
-	d := backup.Description{Session: grant.Session, Local: session.Local().Credentials, Remote: viewing.Offer.Remote}
+	d := backup.Description{Session: grant.Session, Local: session.Local().Credentials, Remote: viewing.Offer.Remote, OnTerms: viewing.Request.Terms.Limit()}
 	for _, wanted := range viewing.Request.Streams {
 		d.Broadcast, d.Streams = viewing.Request.Broadcast, append(d.Streams, wanted.Stream)
 	}

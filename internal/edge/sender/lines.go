@@ -1,7 +1,9 @@
 package sender
 
 import (
+	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -24,7 +26,31 @@ const repairedFor = 2 * time.Second
 type lines struct {
 	offered   int // how many streams its offer named
 	broadcast string
-	offer     *offer.Viewer // what lines are made from; nil unless it may add any
+	offer     *offer.Viewer                // what lines are made from; nil unless it may add any
+	terms     atomic.Pointer[signal.Terms] // nil unless its token has any
+}
+
+// Terms returns those of the session's token. Any goroutine may call it.
+func (tx *Sender) Terms() (terms signal.Terms) {
+	if set := tx.lines.terms.Load(); set != nil {
+		terms = *set
+	}
+	return terms
+}
+
+// SetTerms holds the session to the streams and the layers that its token allows. A layer changes at its next keyframe.
+func (tx *Sender) SetTerms(terms signal.Terms) {
+	if terms.Limit() {
+		tx.lines.terms.Store(new(terms))
+	}
+	for i := range tx.streams {
+		tx.streams[i].barred = barredBy(terms)
+	}
+}
+
+// barredBy returns how many of the media.MaxLayers are above those that some terms allow.
+func barredBy(terms signal.Terms) uint8 {
+	return uint8(media.MaxLayers - cmp.Or(terms.Layers, media.MaxLayers))
 }
 
 // like returns which of the offer's lines of one kind a line is made from, if it has that one.
@@ -45,7 +71,7 @@ func (tx *Sender) addLine(came mono.Time, wanted signal.Subscription, offered *o
 		line, after = offered.Video[video], wanted.After
 	}
 	tx.streams = append(tx.streams, stream{
-		id: id, wanted: wanted.Layer, height: wanted.Height, muted: wanted.Muted, rank: -1, listening: video >= len(offered.Video), resent: new(repair.Resent),
+		id: id, wanted: wanted.Layer, barred: barredBy(tx.Terms()), height: wanted.Height, muted: wanted.Muted, rank: -1, listening: video >= len(offered.Video), resent: new(repair.Resent),
 		frames: cache.NewCursor(came, &tx.shared.Source.Store, id, after), video: egress.NewVideoTrack(line),
 	})
 	s := &tx.streams[i]
@@ -130,12 +156,15 @@ func (tx *Sender) check(choice signal.Choice) error {
 		}
 	}
 	if lines > len(tx.streams) && tx.lines.offer == nil {
-		return signal.Refuse(signal.Forbidden, "the session can take no other stream: that needs a=%s in its offer, a token for the whole broadcast, and nodes of release 0.8.0 or later", sdp.Lines)
+		return signal.Refuse(signal.Forbidden, "the session can take no other stream: that needs a=%s in its offer, a token for several, and nodes of release 0.8.0 or later", sdp.Lines)
 	}
 	if lines > len(tx.streams) && choice.Lapsed {
 		return signal.Refuse(signal.Unauthorized, "adding a stream needs the session's token, as Authorization: Bearer, and that may have expired 6 hours ago at most")
 	}
 	for i := len(tx.streams); i < lines; i++ {
+		if err := tx.Terms().Streams.Allows(choice.Streams[i]); err != nil {
+			return err
+		}
 		p := tx.shared.Source.Publication(media.StreamID{Broadcast: tx.lines.broadcast, Stream: choice.Streams[i]})
 		if decoder := DecoderOf(tx.lines.offer, tx.lines.like(tx.lines.offer.Video, i)); p != nil && p.Codecs() != 0 && p.Codecs()&decoder.Codecs == 0 {
 			return signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have", choice.Streams[i], p.Codecs())
@@ -178,9 +207,9 @@ func (s *stream) quiesce(now mono.Time) bool {
 	return true
 }
 
-// top returns the rank of the highest of the layers that the viewer wants: no more than it has named, nor than it takes to fill its height.
+// top returns the rank of the highest of the layers that the viewer wants: no more than it has named or its token allows, nor than it takes to fill its height.
 func (s *stream) top(layers []*cache.Track) int {
-	top := min(s.wanted, len(layers)-1)
+	top := min(s.wanted, media.MaxLayers-1-int(s.barred), len(layers)-1)
 	if enough := slices.IndexFunc(layers, func(layer *cache.Track) bool { return layer.Height() >= s.height }); s.height > 0 && enough >= 0 {
 		return min(top, enough)
 	}

@@ -32,7 +32,7 @@ const (
 // Snapshot returns where the media stands. Streams that began by checkedAt are known to have reached the viewer.
 func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.State {
 	state := backup.State{Numbered: tx.account.Numbered(), Capacity: tx.link.Capacity(), Choice: tx.choice, KeepsLines: tx.news.wanted, Generation: tx.witness.generation}
-	if !limits.Blind {
+	if state.Terms = tx.Terms(); !limits.Blind {
 		state.Unmeasured = tx.link.Unmeasured(mono.Now())
 	}
 	for i := range tx.streams {
@@ -73,6 +73,7 @@ func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.S
 // Restore has a new sender go on above every index, and after every frame, that the last edge can have sent. Call it between Init and Open.
 func (tx *Sender) Restore(m backup.Migration) {
 	tx.choice = m.Choice
+	tx.SetTerms(m.Terms)
 	tx.witness = witness{generation: m.Generation, probation: m.OnProbation}
 	tx.demand.migrating.Store(true)
 	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers

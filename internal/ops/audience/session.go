@@ -87,7 +87,7 @@ var explanations = map[Why]string{
 	Starting: "it is just starting", Switching: "it changes layer at the next keyframe", AudioOnly: "audio only", NotLive: "nobody is sending it",
 }
 
-// End says why a session has ended.
+// End says why a session has ended. One that its token's terms have ended has their signal.Reason.
 type End string
 
 // The ends of a session.

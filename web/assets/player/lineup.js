@@ -29,7 +29,7 @@ export class Lineup {
   live = [];
   /** The base URLs at which the fleet serves HLS. @type {string[]} */
   hlsServers = [];
-  /** The only stream that the token allows, or null if it allows all. It is undefined until a door has said. @type {string | null | undefined} */
+  /** The only streams that the token allows, with commas, or null if it allows all. It is undefined until a door has said. @type {string | null | undefined} */
   only;
   /** The latest list, as a bulletin has it. @type {string | undefined} */
   #text;
@@ -92,7 +92,7 @@ export class Lineup {
    * @param {{bulletin?: Bulletin, open: boolean}} [session] one that is alive
    */
   hear(now, session) {
-    const fits = this.only === undefined || session?.open === !this.only; // its list is for the token that it was granted on
+    const fits = this.only === undefined || session?.open === !this.#sole; // its list is for the token that it was granted on
     const bulletin = fits ? session?.bulletin : undefined;
     if (this.#text !== undefined && (this.#fresh || bulletin !== this.#bulletin)) bulletin?.assume(this.#text);
     [this.#bulletin, this.#fresh] = [bulletin, false];
@@ -188,9 +188,14 @@ export class Lineup {
     return !this.offAir;
   }
 
+  /** Whether the token is for one stream. */
+  get #sole() {
+    return !!this.only && !this.only.includes(',');
+  }
+
   /** @param {string} name */
   #allows(name) {
-    return !this.only || name === this.only;
+    return !this.only || this.only.split(',').includes(name);
   }
 
   #keepNamed() {
@@ -206,7 +211,7 @@ export class Lineup {
   #take(now, { streams: live, commentaries }) {
     this.live = live;
     if (!this.#fixed) {
-      if (this.only) this.commentaries = []; // a token for one stream plays it as it is
+      if (this.#sole) this.commentaries = []; // a token for one stream plays it as it is
       const names = mergeStreams(this.names.filter((name) => this.#allows(name)), live, this.#liveAt);
       for (const name of names) this.#order.add(name);
       this.names = [...this.#order].filter((name) => names.includes(name));

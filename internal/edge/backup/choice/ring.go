@@ -76,7 +76,7 @@ func untried(p *peer.Peer) bool { return p.Health == peer.Untried }
 
 // Wish implements Policy.
 func (c *Ring) Wish(viewing *message.Viewing) Wish {
-	return Wish{Homes: c.Homes.Groups(viewing.Request), Stock: !viewing.Offer.Overlaps, Newer: viewing.NeedsNewer}
+	return Wish{Homes: c.Homes.Groups(viewing.Request), Stock: !viewing.Offer.Overlaps, Newer: viewing.NeedsNewer, OnTerms: viewing.Request.Terms.Limit()}
 }
 
 // backupRank prefers another machine, and then the edge's own zone.
@@ -139,7 +139,7 @@ func (c *Ring) draw(now mono.Time, wish Wish, edges []*peer.Peer, first *peer.Pe
 	}
 	equals, bestRank, room := make([]share, 0, maxSpread), math.MaxInt, 0
 	for _, p := range edges {
-		if !p.MayBackUp(now) || p == first {
+		if !p.MayBackUp(now) || p == first || wish.OnTerms && !p.Extends {
 			continue
 		}
 		besideFirst := first != nil && p.Member.Machine == first.Member.Machine

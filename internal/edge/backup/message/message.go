@@ -108,6 +108,8 @@ type Description struct {
 	Streams   []string
 	// NoVideo and NoAudio say for how many of the last Streams the offer has no such line.
 	NoVideo, NoAudio int `codec:",omitempty"`
+	// OnTerms says that its leases have Terms, so only a backup that Extends may be told of it.
+	OnTerms bool `codec:",omitempty"`
 }
 
 // NeverAsks is the Stagger of a client that may never ask again.
@@ -135,7 +137,8 @@ type Lease struct {
 	Path    udp.Ends           // from the owner to the viewer; zero if the owner has never served the session
 	Secrets *transport.Secrets `codec:",omitempty"` // nil once the backup has them
 	State   Packed[State]
-	Added   []string `codec:",omitempty"` // the streams beyond the Description's, to which the backup subscribes too
+	Added   []string      `codec:",omitempty"` // the streams beyond the Description's, to which the backup subscribes too
+	Terms   *signal.Terms `codec:",omitempty"`
 
 	Number    uint64 // orders one owner's leases, since those that follow no packet have the same limit
 	Withdrawn bool   `codec:",omitempty"` // the backup must not take the session over if the owner fails
@@ -230,6 +233,15 @@ type State struct {
 
 	Generation lease.Generation `codec:",omitempty"` // of its sender reports
 	Witnessed  bool             `codec:"-"`          // its viewer could hear an appeal. That travels in the Lease
+	Terms      signal.Terms     `codec:"-"`          // they do too
+}
+
+// LeaseTerms returns the Terms as a Lease has them.
+func (s *State) LeaseTerms() *signal.Terms {
+	if !s.Terms.Limit() {
+		return nil
+	}
+	return &s.Terms
 }
 
 // Overlap ties together two sessions of which one replaces the other.

@@ -74,7 +74,7 @@ func (c *Cover) Reclaim(now, stoppedAt mono.Time, conn Conn, session Session) (t
 	lineup.Failures += lease.AppealJumps - 1 // the takeover counts the last
 	limit := lease.Probation(lease.Past(l.packets.Ask(conn.Counts().Packets).Limit))
 	packed, err := message.Pack(&state)
-	last := message.Lease{Limit: limit, Lineup: &lineup, Path: conn.Path(), Secrets: state.Secrets, State: packed}
+	last := message.Lease{Limit: limit, Lineup: &lineup, Path: conn.Path(), Secrets: state.Secrets, State: packed, Terms: state.LeaseTerms()}
 	return func() { l.owner.config.Reclaim(owned.description, last, stoppedAt) }, err == nil
 }
 

@@ -80,6 +80,13 @@ type Call struct {
 // A standby that is not told of its session's end closes by itself.
 func (o *Owner) Call(now mono.Time, to *peer.Peer, request *message.Request) Call {
 	p := o.backups[to.Index]
+	p.begun = slices.DeleteFunc(p.begun, func(b *introduction) bool { // here, since the request is for this very process
+		unfit := !p.keepsTo(b.Description)
+		if unfit {
+			p.introduced(b, nil)
+		}
+		return unfit
+	})
 	c := Call{
 		to: p, process: p.Process, at: now, run: o.loop.Clock.Now(), pact: p.pact,
 		begun: message.Take(&p.begun, message.MaxBatch), asked: p.dueProposals(now), transfers: min(len(p.transfers), message.MaxBatch),

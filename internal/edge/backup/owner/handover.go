@@ -157,7 +157,7 @@ func (c *Cover) HandOver(now mono.Time, conn Conn, session Session, motive Motiv
 		return false
 	}
 	state, terms := session.State(!held.hasSecrets(r, place.Process, hold)), held.packets.Ask(conn.Counts().Packets)
-	last := message.Lease{Hold: hold, Limit: terms.Limit, Lineup: &l.Lineup, Path: conn.Path(), Secrets: state.Secrets, State: message.PackLater(&state), Added: state.Added}
+	last := message.Lease{Hold: hold, Limit: terms.Limit, Lineup: &l.Lineup, Path: conn.Path(), Secrets: state.Secrets, State: message.PackLater(&state), Added: state.Added, Terms: state.LeaseTerms()}
 	held.search.end()
 	l.peers[heir].ample.Add(-1)
 	held.owner.give(l, heir, transfer{message.Transfer{Lease: last}, mono.Now()})

@@ -33,6 +33,9 @@ func (b *introduction) release() {
 // arrives before the viewer's check, which goes by way of the viewer. Our own clients repeat theirs.
 func (p *backupPeer) distant() bool { return p.CoversZone() && p.RoundTrip > budget.NearRoundTrip }
 
+// keepsTo reports whether the peer's present process would hold a session to its terms.
+func (p *backupPeer) keepsTo(d *message.Description) bool { return !d.OnTerms || p.Extends }
+
 func (p *backupPeer) introduce(b *introduction) {
 	b.session.introducing++
 	p.begun = append(p.begun, b)

@@ -30,7 +30,7 @@ func (o *Owner) restore(now mono.Time, owned *session) {
 		if tries.pause == 0 && now < tries.dueAt { // its first call has been postponed
 			o.sweepAt = min(o.sweepAt, tries.dueAt)
 		}
-		if p.Need(); l.Places[i].Process == p.Process || owned.introducing > 0 || now < tries.dueAt || !p.MayBackUp(now) {
+		if p.Need(); l.Places[i].Process == p.Process || owned.introducing > 0 || now < tries.dueAt || !p.MayBackUp(now) || !p.keepsTo(owned.description) {
 			continue
 		}
 		paths := l.Places[i].Paths

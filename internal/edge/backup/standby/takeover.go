@@ -139,7 +139,9 @@ func (t *Takeover) seat() error {
 		return errLapsed
 	}
 	if m.Viewing == nil {
-		m.Viewing, m.Secrets = new(message.Viewing), r.latest.Secrets
+		if m.Viewing, m.Secrets = new(message.Viewing), r.latest.Secrets; r.latest.Terms != nil {
+			m.Terms = *r.latest.Terms
+		}
 		if err := errors.Join(r.description.Viewing.Unpack(m.Viewing), r.latest.State.Unpack(&m.State)); err != nil {
 			r.standby.Close()
 			return err

@@ -1,0 +1,54 @@
+//go:build e2e
+
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/client"
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/ops/launch"
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/senders"
+)
+
+func TestATokenWithLimitsNeverPlaysAtThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	was, is := buildCommit(t, *previous), build(t, checkout)
+	fleet := testkit.Must(launch.Plan(launch.Config{Binary: is, Origins: 1, Edges: 2, StateDir: t.TempDir()}))
+	defer fleet.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	door := fleet.Node("origin-1").HTTP
+	fleet.Node("edge-2").Argv[0] = was
+	testkit.Must(0, fleet.Start(ctx))
+	sender := testkit.Must(senders.Start(ctx, senders.Options{Doors: []string{door}, Broadcast: "cup", Token: fleet.PublishToken, Wait: true},
+		senders.Config{Stream: "game", FrameRate: 15, Layers: []senders.Layer{{Rate: 200 * link.Kbit}}, Keyframes: senders.Keyframes{Every: time.Second}}))
+	defer sender.Close()
+	time.Sleep(2 * time.Second) // for the edges to get the stream, and to hear of each other
+	limited := testkit.Must(token.SignWithin(testkit.Must(secret.Load(fleet.SecretFile)), "", token.Scope{Action: token.Watch, Broadcast: "cup"}, token.Limits{MaxLayer: new(0.0)}, time.Now().Add(time.Hour)))
+
+	_, err := client.Watch(ctx, fleet.Node("edge-2").HTTP+"/whep/cup/game", client.WatchOptions{Token: limited})
+	if refusal, ok := errors.AsType[*client.RefusedError](err); !ok || refusal.Temporary() {
+		t.Errorf("the old door answers %v", err)
+	}
+	viewer := testkit.Must(client.Watch(ctx, door+"/whep/cup/game?edge=edge-2", client.WatchOptions{Token: limited, Wait: true}))
+	defer viewer.Close()
+	for range 45 {
+		testkit.Must(viewer.Next(ctx))
+	}
+	testkit.Must(0, fleet.Node("edge-1").Signal(syscall.SIGKILL))
+	watching, stop := context.WithTimeout(ctx, 5*time.Second)
+	defer stop()
+	for err = nil; err == nil; _, err = viewer.Next(watching) {
+		if viewer.Stats().Edge == "edge-2" {
+			t.Fatal("the old edge has the session")
+		}
+	}
+}
