@@ -26,6 +26,7 @@ type wire struct {
 	established bool // it has sent RTCP, so the handshake is done
 	closing     bool // the session is over, though its goodbye may still be on the link
 	shut        bool // the sockets are closed for good
+	overflowed  bool // one of them has lost a datagram
 	indexes     check.IndexTap
 	unmetered   train
 
@@ -46,6 +47,10 @@ func (w *wire) read() {
 			socket.Read(func(at mono.Time, from netip.AddrPort, datagram []byte) {
 				if from != source.Addr { // copying what has just been written would stall the processor for each packet
 					source.Addr = from
+				}
+				if !w.overflowed && socket.Overflowed() { // the run is void, and the hole is not the server's
+					w.overflowed = true
+					w.viewer.scribe.Dropped(w.viewer.audience.time(at), check.Drop{Kind: check.Other})
 				}
 				w.enter(at, &source, datagram)
 			})

@@ -3,13 +3,17 @@ package audience
 import (
 	"net"
 	"net/netip"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/rtc/transport"
+	"spillway.example/spillway/internal/rtc/udp"
 	"spillway.example/spillway/lab/check"
 	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/record"
@@ -74,7 +78,7 @@ func echoBehind(t *testing.T, settings link.Settings) (*net.UDPConn, *echo) {
 		t.Fatal(err)
 	}
 	t.Cleanup(a.Close)
-	spec := Spec{URL: "http://unused.invalid/whep/cup/game", Link: settings, Profile: check.Profile{Streams: []check.Want{{}}}}
+	spec := Spec{URL: "http://unused.invalid/whep/cup/game", Link: settings, Profile: check.Profile{Witness: true, Streams: []check.Want{{}}}}
 	v, err := newViewer(a, a.workers[0], spec)
 	if err != nil {
 		t.Fatal(err)
@@ -109,5 +113,41 @@ func TestAReusedIndexFailsTheRunThoughTheLinkLosesBothPackets(t *testing.T) {
 	p1 := check.Judge(judge.Record(time.Now(), record.Part{}), check.Fleet{}, nil).Promises[0]
 	if p1.Broken != 1 || !strings.Contains(p1.Evidence[0].What, "SRTP index 5") {
 		t.Errorf("the verdict on P1 is %+v", p1)
+	}
+}
+
+func TestWhatTheLabsOwnSocketLosesVoidsTheRunAndIsNotTheServersFault(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("other kernels do not count a socket's losses")
+	}
+	for _, flooded := range []bool{false, true} {
+		server, session := echoBehind(t, link.Settings{})
+		_, address, err := server.ReadFromUDPAddrPort(make([]byte, 100))
+		if err != nil {
+			t.Fatal(err)
+		}
+		v, done := session.wire.viewer, make(chan struct{})
+		v.post(func(mono.Time) { // the worker reads nothing meanwhile
+			for junk, sent := make([]byte, 60_000), 0; flooded && sent < 3*udp.BufferSize; sent += len(junk) {
+				testkit.Must(server.WriteToUDPAddrPort(junk, address))
+			}
+			session.wire.read()
+			testkit.Must(server.WriteToUDPAddrPort([]byte("ping"), address))
+		})
+		<-session.arrivals
+		v.post(func(now mono.Time) {
+			v.scribe.Viewer.Admitted(v.audience.time(now), "edge", nil)
+			for _, number := range []uint16{1, 5} {
+				v.scribe.Packet(v.audience.time(now), 0, 0, &rtp.Header{SequenceNumber: number}, nil)
+			}
+			v.scribe.NACKed(now, 3)
+			close(done)
+		})
+		<-done
+		overflowed := v.worker.dropped.Load() > 0
+		verdict := check.Judge(v.audience.config.Judge.Record(time.Now(), record.Part{}), check.Fleet{}, nil)
+		if p1, p7 := verdict.Promises[0].Broken > 0, verdict.Promises[6].Broken > 0; overflowed != flooded || p1 == overflowed || p7 == overflowed {
+			t.Errorf("flooded %t: overflowed %t, P1 broken %t, P7 broken %t", flooded, overflowed, p1, p7)
+		}
 	}
 }

@@ -11,6 +11,9 @@ const (
 	// The owner asks for the next lease when reserve packets are left, which last a second unless the session is fast.
 	// One that has used as many within a second asks at once. The rest then lasts a second at 50 Mbit/s.
 	reserve = Span / 4
+	// TickPackets is more than one tick sends. A session stops so far short of its limit, because a tick
+	// that crossed it would have numbered packets that it may not send, and would leave a hole.
+	TickPackets = reserve / 2
 	// fence exceeds the clients' replay windows. Once a viewer has a packet from the backup, it drops any late one from the owner.
 	fence = 1100
 	// Jump is how far above each reported index a backup begins.

@@ -168,6 +168,9 @@ func (g *Group) reset(i int) {
 // Drops returns how many datagrams the group's sockets have lost, in either direction.
 func (g *Group) Drops() uint64 { return g.drops }
 
+// Overflowed reports whether the socket has lost a datagram that came before the one being read.
+func (m *Member) Overflowed() bool { return m.drops > 0 }
+
 // Close closes the group and its sockets.
 func (g *Group) Close() {
 	for m := range g.members {

@@ -92,6 +92,9 @@ func (m *Member) Read(reader Reader) {
 // Drops returns how many datagrams found the group's queue full.
 func (g *Group) Drops() uint64 { return g.drops.Load() }
 
+// Overflowed reports whether the socket may have lost a datagram. Here its group's losses are not told apart.
+func (m *Member) Overflowed() bool { return m.group.Drops() > 0 }
+
 // Close closes the group and its sockets.
 func (g *Group) Close() {
 	for m := range g.members {

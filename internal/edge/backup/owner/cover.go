@@ -80,7 +80,7 @@ func (c *Cover) Step(now mono.Time, conn Conn, session Session) Right {
 	switch {
 	case until == 0:
 		return Quit
-	case now >= until || sealed >= c.limit:
+	case now >= until || sealed+lease.TickPackets > c.limit:
 		c.upkeepAt = 0
 		return Wait
 	}
