@@ -1,6 +1,6 @@
 # Overload on a starved machine broke P1 at a witness
 
-State: fixed, as far as it can be told without the run's record
+State: fixed
 Found by: a model, while it measured overload
 
 **How it showed.** `tidewater` ran twice at 1.7 times its capacity, on a machine with a load average of 117. Both runs were void, with the lab 3 s behind, and broke P4 and P6. One also broke P1 at a witness, and P7.

@@ -41,6 +41,9 @@ func (c *Cursor) beyondHandOver(now mono.Time, f *Frame) bool {
 	if !(f.Position + f.Slip).After(c.handOver) {
 		return false
 	}
+	if c.Done() { // its viewer may stay for seconds, and the search below would read every cached frame in each tick
+		return true
+	}
 	unsure := false
 	for _, layer := range c.decodable() {
 		// Even a layer that has stopped may come back with the keyframe, until another has brought one.
