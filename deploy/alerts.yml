@@ -15,11 +15,21 @@ groups:
           summary: "Viewers are being refused as {{ $labels.reason }}."
       # An edge of 0.7.0 exports only its seats.
       - alert: SpillwaySeatsRunningOut
-        expr: sum(spillway_viewers) / sum((spillway_room or spillway_seats) and on (instance) spillway_state{state="ready"} == 1) > 0.85
+        expr: sum by (zone) (spillway_viewers) / sum by (zone) ((spillway_room or spillway_seats) and on (instance) spillway_state{state="ready"} == 1) > 0.85
         for: 1m
         labels: {severity: warn}
         annotations:
-          summary: "{{ $value | humanizePercentage }} of the room for newcomers is taken. Add edges."
+          summary: "{{ $value | humanizePercentage }} of the room for newcomers is taken{{ with $labels.zone }} in {{ . }}{{ end }}. Add edges."
+      # The figure for an autoscaler. The viewers of an edge that drains count, and its seats do not.
+      - record: spillway:zone_demand:ratio
+        expr: >
+          sum by (zone) (spillway_demand_ratio * spillway_seats or spillway_viewers)
+          / sum by (zone) (spillway_seats and on (instance) spillway_state{state="ready"} == 1)
+      # A zone's edges for a demand of 70%. It rises at once, and falls only 10 minutes after the demand has.
+      - record: spillway:zone_edges_needed
+        expr: clamp_min(ceil(spillway:zone_demand:ratio * count by (zone) (spillway_seats and on (instance) spillway_state{state="ready"} == 1) / 0.7), 2)
+      - record: spillway:zone_edges_wanted
+        expr: max_over_time(spillway:zone_edges_needed[10m])
       # The counts keep one bad link in a rehearsal from paging anybody. Viewers thaw together at
       # each keyframe, so one scrape may see none.
       - alert: SpillwayViewersFrozen

@@ -93,6 +93,39 @@ tests:
           - exp_labels: {severity: warn}
             exp_annotations: {summary: "90% of the room for newcomers is taken. Add edges."}
 
+  - name: each zone has its own demand, which neither lower layers nor a drain nor an older edge hide
+    interval: 1m
+    input_series:
+      - {series: 'spillway_state{instance="a1", zone="a", state="ready"}', values: 1x20}
+      - {series: 'spillway_seats{instance="a1", zone="a"}', values: 100x20}
+      - {series: 'spillway_viewers{instance="a1", zone="a"}', values: 20x20}
+      - {series: 'spillway_demand_ratio{instance="a1", zone="a"}', values: 2x4 0x15}
+      - {series: 'spillway_state{instance="a2", zone="a", state="ready"}', values: 0x20}
+      - {series: 'spillway_seats{instance="a2", zone="a"}', values: 100x20}
+      - {series: 'spillway_viewers{instance="a2", zone="a"}', values: 5x20}
+      - {series: 'spillway_demand_ratio{instance="a2", zone="a"}', values: 0.5x4 0x15}
+      - {series: 'spillway_state{instance="b1", zone="b", state="ready"}', values: 1x20}
+      - {series: 'spillway_seats{instance="b1", zone="b"}', values: 200x20}
+      - {series: 'spillway_viewers{instance="b1", zone="b"}', values: 180x20}
+    promql_expr_test:
+      - expr: spillway:zone_demand:ratio
+        eval_time: 2m
+        exp_samples:
+          - {labels: 'spillway:zone_demand:ratio{zone="a"}', value: 2.5}
+          - {labels: 'spillway:zone_demand:ratio{zone="b"}', value: 0.9}
+      - expr: spillway:zone_edges_wanted{zone="a"}
+        eval_time: 14m
+        exp_samples: [{labels: 'spillway:zone_edges_wanted{zone="a"}', value: 4}]
+      - expr: spillway:zone_edges_wanted{zone="a"}
+        eval_time: 16m
+        exp_samples: [{labels: 'spillway:zone_edges_wanted{zone="a"}', value: 2}]
+    alert_rule_test:
+      - alertname: SpillwaySeatsRunningOut
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warn, zone: b}
+            exp_annotations: {summary: "90% of the room for newcomers is taken in b. Add edges."}
+
   - name: a standby beside its primary is named, and one at another origin is not
     interval: 5s
     input_series:

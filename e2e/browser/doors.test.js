@@ -54,7 +54,7 @@ test('below a prefix at a balancer, silent doors are overtaken, and named if non
   /** @type {number[]} */
   const offers = [];
   const balancer = createServer((incoming, outgoing) => {
-    if (incoming.method === 'POST' && offers.push(performance.now()) && silent-- > 0) return;
+    if (incoming.method === 'POST' && incoming.url?.includes('/whep/') && offers.push(performance.now()) && silent-- > 0) return;
     if (!incoming.url?.startsWith('/live/')) return void outgoing.writeHead(404).end();
     const { method, headers } = incoming;
     incoming.pipe(request(cluster.door + incoming.url.slice('/live'.length), { method, headers }, (reply) => {

@@ -97,7 +97,7 @@ test('a drain into another publication asks again with the very last frames, and
     const { addTransceiver } = RTCPeerConnection.prototype;
     window.offers = [];
     window.fetch = (url, init) => {
-      if (init?.method === 'POST') offers.push(Object.fromEntries(new URL(url).searchParams));
+      if (init?.method === 'POST' && String(url).includes('/whep/')) offers.push(Object.fromEntries(new URL(url).searchParams));
       return fetch(url, init);
     };
     RTCPeerConnection.prototype.addTransceiver = function (...args) {

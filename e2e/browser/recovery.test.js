@@ -92,7 +92,7 @@ test('a picture that has ended stays gone through a move, and its sound alone is
 
   const listener = await openPage(t, `${cluster.door}/watch/cup?edge=edge-1#token=${cluster.token}`);
   await sounds(listener);
-  const offer = listener.waitForRequest((request) => request.method() === 'POST');
+  const offer = listener.waitForRequest((request) => request.method() === 'POST' && !request.url().includes('/report'));
   await cluster.inflict('edge-1', 'killed');
   for (const end = Date.now() + 3000; Date.now() < end; await sleep(50)) assert.equal(await opacity(), '0');
   assert.match((await offer).url(), /[?&]ticket=/);
@@ -140,7 +140,7 @@ test('a player asks to resume after its last picture, however long ago that was'
     performance.now = () => now() + 3_600_000;
   });
   await sleep(500);
-  const offer = page.waitForRequest((request) => request.method() === 'POST');
+  const offer = page.waitForRequest((request) => request.method() === 'POST' && !request.url().includes('/report'));
   await cluster.inflict('edge-1', 'killed');
   assert.match((await offer).url(), /[?&]after=\d/);
 });

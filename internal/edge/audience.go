@@ -55,7 +55,7 @@ func (v *visit) retellAbout(now mono.Time, planned sender.Planned) bool {
 func (v *visit) endsAs(end audience.End) { v.end.CompareAndSwap(nil, &end) }
 
 func identify(request signal.WatchRequest, fingerprint string) audience.Identity {
-	return audience.Identity{Fingerprint: fingerprint, Broadcast: request.Broadcast, Holder: request.Holder}
+	return audience.Identity{Fingerprint: fingerprint, Broadcast: request.Broadcast, Device: request.Device, Holder: request.Holder}
 }
 
 // visit returns that of a session which has migrated to this edge.
@@ -64,7 +64,7 @@ func (s standby) visit(viewer audience.Viewer, m backup.Migration) *audience.Vis
 	if m.Renewed != nil {
 		identity.Holder = *m.Renewed
 	}
-	return audience.NewVisit(viewer, identity, m.History.AfterMigration(time.Now().Add(m.StoppedAt.Sub(mono.Now()))))
+	return audience.NewVisit(viewer, identity, m.History.AfterMigration(time.Now().Add(m.StoppedAt.Sub(mono.Now())))).NoteMigration(m.Planned)
 }
 
 // registerLoss has the line written for a session that this edge has inherited, and cannot go on with.
@@ -94,7 +94,7 @@ func (v *viewer) Observe(now mono.Time) audience.Observation {
 	final, health := v.visit.final.Load(), v.sender.Health(now)
 	seen := audience.Observation{
 		Final: final, FrozenSince: health.FrozenSince, FirstFrame: health.FirstFrame,
-		Layer: health.Layer, OnBest: health.OnBest, Limit: health.Limit, Idle: health.Idle, Quality: health.Quality,
+		Layer: health.Layer, OnBest: health.OnBest, Limit: health.Limit, Idle: health.Idle, TooThin: health.TooThin, Quality: health.Quality,
 	}
 	countedTwice := health.Leaving || v.cover.Lapsed(now) || v.visit.superseded.Load() && v.seating.seat.connected.Load() > 1
 	if seen.Connected = health.PlannedAt != 0; v.seating.confirmed.Load() && !countedTwice {

@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/replica"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/usage"
@@ -36,6 +37,7 @@ func (n *Node) startCounting() error {
 		return err
 	}
 	n.register.Node, n.collector = n.plan.Name, admin.NewCollector(n.peers(), &n.register, n.usage)
+	n.register.Revoked = func(holder signal.Holder) bool { return n.verifier().CheckHolder(holder) != nil }
 	return n.openSessionLog()
 }
 

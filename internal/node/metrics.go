@@ -32,6 +32,9 @@ func (metrics) Describe(chan<- *prometheus.Desc) {}
 
 func (m metrics) Collect(out chan<- prometheus.Metric) {
 	n, s := m.node, series{out: out}
+	if n.plan.Zone != "" {
+		s = s.with("zone", n.plan.Zone)
+	}
 	s.with("version", n.self.Version).gauge("build_info", "Always 1.", 1)
 	s.gauge("protocol_in_use", "The version of the protocol that the node writes to other nodes.", float64(n.ProtocolInUse()))
 	current := n.state()
@@ -77,6 +80,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	if n.edge != nil {
 		s.edge(n.edge.Stats())
 		s.gauge("room", "Viewers at which newcomers are refused: by the seats, the reserve, the path or the processor.", float64(n.edge.Room()))
+		s.gauge("demand_ratio", "What the edge's viewers want, as a share of what its seats, its path and its processor carry for newcomers.", n.edge.Demand())
 		s.backups(n.backups.Stats())
 		live, _, _ := n.liveStreams() // an unfed edge has none
 		for _, stream := range live {

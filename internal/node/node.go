@@ -223,7 +223,7 @@ func (n *Node) serve() error {
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Proxied: p.URL != "", Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
 		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Homes: n.homes.sample, Unaccounted: n.unaccounted, FedAt: n.loads().FedAt, Draining: n.drain.begun.Load, Log: n.log,
-		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Cores: n.machine.Host.Cores(), Packager: n.hlsHandler(), Messages: n.messages,
+		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Cores: n.machine.Host.Cores(), Packager: n.hlsHandler(), Messages: n.messages, Reports: &n.register,
 		Refused: func(broadcast string, reason signal.Reason) { n.register.Refuse(mono.Now(), broadcast, reason) },
 	})
 	operators := n.operators(tokens)

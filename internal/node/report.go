@@ -86,6 +86,7 @@ func (n *Node) report() status.Node {
 	if n.edge != nil {
 		stats := n.edge.Stats()
 		report.Audience, report.RequestsReceived = describeAudience(stats), stats.Requests
+		report.Demand = n.edge.Demand()
 		report.Withheld, report.Full = stats.Seats-n.edge.Room(), n.edge.Full()
 		if stats.Unconnected > 0 {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("its last %d viewers never connected: check --announce, and that its --media port is open", stats.Unconnected))

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/logqueue"
 )
@@ -44,9 +43,6 @@ func (n *Node) openSessionLog() error {
 	log.queue.Room, n.sessionLog = sessionLogRoom, log
 	lines := json.NewEncoder(log.queue)
 	n.register.Ended = func(session audience.Session) {
-		if session.End == audience.Closed && n.verifier().CheckHolder(signal.Holder{Name: session.Holder, Token: session.Token}) != nil {
-			session.End = audience.Revoked
-		}
 		if lines.Encode(session) != nil {
 			log.failed.Add(1)
 		}

@@ -48,6 +48,7 @@ type Config struct {
 	MayLackMembers  func() bool // whether nodes may be running that Members does not name
 	Messages        *messages.Service
 	Packager        Packager // nil unless the node is one
+	Reports         Reports  // nil if it takes none
 	Log             *slog.Logger
 
 	// Refused, if it is set, is told of each refused viewer who had a right to watch the broadcast.
@@ -94,6 +95,7 @@ func New(config Config) *Door {
 	d.route("/streams/{broadcast}", resource{http.MethodGet: d.listStreams})
 	d.route("/streams/{broadcast}/{pass}", resource{http.MethodGet: d.listShared})
 	d.routeHLS()
+	d.routeReports()
 	d.mux.HandleFunc("GET /readyz", d.ready)
 	web.MountPublic(d.mux)
 	d.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

@@ -19,6 +19,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/sdp"
 )
 
@@ -107,7 +108,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if malformed != nil {
 		return signal.Refuse(signal.BadRequest, "the query is malformed")
 	}
-	request := signal.WatchRequest{Broadcast: broadcast, Holder: caller.holder, Chromium: isChromium(r)}
+	request := signal.WatchRequest{Broadcast: broadcast, Holder: caller.holder, Chromium: isChromium(r), Device: audience.DeviceOf(r.UserAgent())}
 	caller.name = caller.holder.Token + " " + subscriber(r.RemoteAddr).String()
 	if request.Streams, err = parseSubscriptions(broadcast, r.PathValue("stream"), query); err != nil {
 		return err

@@ -44,7 +44,7 @@ func (d *Door) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	// Only a refused offer turns somebody away. A DELETE often comes after its session, or its edge, has gone.
 	if r.Method == http.MethodPost && strings.HasPrefix(r.Pattern, "/whip/") {
 		d.senderRefusals.add(refusal.Reason)
-	} else if r.Method == http.MethodPost && !strings.HasPrefix(r.Pattern, "/messages/") && refusal.Reason != signal.NoBetterEdge {
+	} else if r.Method == http.MethodPost && !strings.HasPrefix(r.Pattern, "/messages/") && !strings.Contains(r.Pattern, "/report") && refusal.Reason != signal.NoBetterEdge {
 		d.refusals.add(refusal.Reason)
 		d.countForBroadcast(r.PathValue("broadcast"), refusal.Reason, err)
 	}

@@ -63,7 +63,9 @@ type WatchRequest struct {
 	// Unpinned says that the viewer has not asked for this edge by name, so it may be asked to move to its Home zone, or to an emptier edge.
 	Unpinned bool   `codec:",omitempty"`
 	Home     string `codec:",omitempty"`
-	Terms    Terms  `codec:"-"`
+	// Device is the kind that the request's User-Agent names, for the operator's figures.
+	Device string `codec:",omitempty"`
+	Terms  Terms  `codec:"-"`
 }
 
 // The limits of WatchRequest.PlayoutDelay. At zero, a browser would stop keeping audio and video in step.

@@ -73,6 +73,7 @@ type Decision struct {
 	PathShort     bool           // the path has too few bits or packets for all that was asked for
 	PathBusy      float64        // the share of the path that all that would take
 	ProcessorBusy float64        // and that of the processor
+	Demand        float64        // the greatest of those, as a share of what newcomers may fill
 
 	// Recovering says that the edge has been short of processor time for viewers who were already watching, and that lower layers
 	// will end that at the next keyframes. Until then all viewers share the delay, and none gives up a frame.
@@ -160,6 +161,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 
 	d.PathShort, d.ProcessorBusy = t.wanted[bits] >= p.admit()[bits] || t.wanted[packets] >= admitLimit[packets], t.wanted[processor]
 	d.PathBusy = max(t.wanted[bits], t.wanted[packets])
+	d.Demand = max(t.wanted[bits]/p.admit()[bits], t.wanted[packets]/p.admit()[packets], t.wanted[processor]/p.admit()[processor])
 	c.tick = tickFor(viewers/len(s.Shards), d.ProcessorBusy)
 	c.savingSends = d.ProcessorBusy >= padFrom || c.savingSends && d.ProcessorBusy >= padUntil
 	d.Tick, d.Pad = c.tick, c.savingSends && p.fitsPadding(t.wanted)

@@ -66,6 +66,7 @@ func NewCollector(others peers.Peers, register *audience.Register, ledger *repli
 		c.take(page)
 		return struct{}{}, nil
 	})
+	c.serveHistory()
 	return c
 }
 

@@ -124,5 +124,6 @@ func (c *Collector) HandOver(ctx context.Context) error {
 		}
 	}
 	c.usage.Offer(ctx, keepers(staying, 1, collectingOrigins))
+	c.handOverStays(ctx, keepers(staying, 1, collectingOrigins))
 	return nil
 }

@@ -46,6 +46,12 @@ func (a *api) addBroadcasts() {
 	add(a, huma.Operation{
 		OperationID: "get-broadcast", Method: http.MethodGet, Path: "/broadcasts/{broadcast}", Summary: "Get one broadcast's figures, with its trend",
 	}, a.getBroadcast)
+	add(a, huma.Operation{
+		OperationID: "get-quality", Method: http.MethodGet, Path: "/broadcasts/{broadcast}/quality", Summary: "Get a broadcast's quality by zone and kind of device",
+		Description: "It covers what the nodes that are running have counted since they started.",
+	}, func(ctx context.Context, in *InBroadcast) (status.Quality, error) {
+		return a.fleet.Collector.Quality(ctx, string(in.Broadcast)), nil
+	})
 	add(a, huma.Operation{OperationID: "list-streams", Method: http.MethodGet, Path: "/streams", Summary: "List the streams that have a sender"}, a.listStreams)
 	add(a, huma.Operation{OperationID: "list-senders", Method: http.MethodGet, Path: "/senders", Summary: "List the senders, on air or not"}, a.listSenders)
 	add(a, huma.Operation{

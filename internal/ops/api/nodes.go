@@ -21,7 +21,19 @@ type drainRisks struct {
 	Risks []string `json:"risks"`
 }
 
+type zoneList struct {
+	Zones     []status.Zone `json:"zones"`
+	Unreached []string      `json:"unreached" doc:"The edges that did not answer. Neither their viewers nor their room count."`
+}
+
 func (a *api) addNodes() {
+	add(a, huma.Operation{
+		OperationID: "list-zones", Method: http.MethodGet, Path: "/zones", Summary: "Get each zone's demand, for an autoscaler",
+		Description: "A zone needs `edges` times `demand`, divided by the share that you aim at.",
+	}, func(context.Context, *struct{}) (zoneList, error) {
+		view := a.fleet.Fleet(false)
+		return zoneList{view.Zones(), view.Unreached("edge")}, nil
+	})
 	add(a, huma.Operation{
 		OperationID: "get-fleet", Method: http.MethodGet, Path: "/fleet", Summary: "Get every node's report, and their totals",
 		Description: "This is what `spillway status --json` prints. A silent node delays it by 1.5 s, or by 3 s if it is in another zone.",

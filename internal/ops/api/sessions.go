@@ -21,6 +21,12 @@ type sessionsQuery struct {
 	Paging
 }
 
+type historyQuery struct {
+	Holder string `query:"holder" required:"true" doc:"A holder's name, or a token's fingerprint."`
+	OfBroadcast
+	Limit int `query:"limit" minimum:"1" maximum:"100" default:"20" doc:"The most sessions."`
+}
+
 type atSession struct {
 	Session string `path:"session" pattern:"^[0-9a-f]{20}$" patternDescription:"the 20 digits that a list gives as session"`
 }
@@ -30,6 +36,16 @@ func (a *api) addSessions() {
 		OperationID: "list-sessions", Method: http.MethodGet, Path: "/sessions", Summary: "List viewers' live sessions",
 		Description: "The oldest come first. A session keeps its place when it migrates, so a walk through the pages has it once.",
 	}, a.listSessions)
+	add(a, huma.Operation{
+		OperationID: "get-history", Method: http.MethodGet, Path: "/history", Summary: "Explain a complaint",
+		Description: "These are a holder's latest sessions, live or ended, each with its events: edges, layers, freezes and their causes, and what its player has reported.",
+	}, func(ctx context.Context, in *historyQuery) (history status.History, err error) {
+		query := admin.SessionQuery{Broadcast: string(in.Broadcast), Limit: in.Limit}
+		if query.Holder, err = holderKey(in.Holder); err != nil {
+			return history, err
+		}
+		return a.fleet.Collector.History(ctx, query), nil
+	})
 	addRaw(a, huma.Operation{
 		OperationID: "end-session", Method: http.MethodDelete, Path: "/sessions/{session}", Summary: "End one viewer's session",
 		Description: "After a 204, no backup edge can take it over. Its token stays good. After a 503 it may go on: send the request again.",

@@ -34,6 +34,8 @@ type Register struct {
 	// Node is the node's name. Ended, if it is set, is given each session that ends, and must not wait. Set both before the first use.
 	Node  string
 	Ended func(Session)
+	// Revoked, if it is set, says whether a session that was closed was so because of its holder.
+	Revoked func(signal.Holder) bool
 	// Announced, if it is set, is called when TakeAnnounced has or is about to have something new, and must not wait.
 	Announced func()
 
@@ -42,6 +44,7 @@ type Register struct {
 	mu         sync.Mutex
 	visits     []*Visit
 	inherited  ordinals
+	past       pastStays
 	observedAt mono.Time
 	resumedAt  mono.Time // after the latest pause
 
@@ -53,6 +56,7 @@ type Register struct {
 
 type entry struct {
 	Counts
+	groups   map[string]*Group // by device
 	usedAt   mono.Time
 	numbered atomic.Int64 // its sessions, with those that have an Ordinal and are yet to be counted
 }
@@ -95,6 +99,9 @@ func (r *Register) observe(now mono.Time) {
 	r.entriesMu.Lock()
 	for _, counts := range r.entries {
 		counts.Gauges = Gauges{}
+		for _, group := range counts.groups {
+			group.Viewers, group.Frozen, group.OnBest = 0, 0, 0
+		}
 	}
 	r.entriesMu.Unlock()
 	r.visits = slices.DeleteFunc(append(r.visits, r.arrivals.Take()...), func(visit *Visit) bool {
@@ -106,12 +113,13 @@ func (r *Register) observe(now mono.Time) {
 			if visit.counts == nil {
 				r.Number(visit)
 				visit.counts = r.entry(visit.whose().Broadcast, MaxBroadcasts)
+				visit.begin()
 			}
 			visit.counts.usedAt = now
 			visit.count(now, seen, seen.Final == nil && seen.ServedAt > max(r.resumedAt, now.Add(-servedLife)), span)
 		}
-		if seen.Final != nil && seen.Final.End != Migrated && visit.counted && r.Ended != nil {
-			r.Ended(visit.describe(r.Node, *seen.Final))
+		if seen.Final != nil {
+			r.end(visit, *seen.Final)
 		}
 		if seen.Final != nil && !visit.counted {
 			visit.returnNumber()

@@ -19,6 +19,7 @@ type Session struct {
 	Holder    string   `json:"holder,omitempty"`
 	Token     string   `json:"token,omitempty"` // its fingerprint
 	Broadcast string   `json:"broadcast"`
+	Device    string   `json:"device,omitempty"` // as DeviceOf gives it
 	Streams   []Stream `json:"streams"`
 	Edge      string   `json:"edge"` // the last
 	Link
@@ -85,6 +86,7 @@ var explanations = map[Why]string{
 	Best: "the sender's best", Chosen: "the viewer asks for no more", ThinLink: "the viewer's link carries no more",
 	EdgeLoad: "the edge is short of capacity", SenderStalled: "the sender's higher layers have stopped or are late",
 	Starting: "it is just starting", Switching: "it changes layer at the next keyframe", AudioOnly: "audio only", NotLive: "nobody is sending it",
+	PacketLoss: "packets were lost on the way to the viewer",
 }
 
 // End says why a session has ended. One that its token's terms have ended has their signal.Reason.
@@ -92,16 +94,17 @@ type End string
 
 // The ends of a session.
 const (
-	Left       End = "left"        // the viewer ended it
-	TimedOut   End = "timed-out"   // the viewer fell silent
-	Replaced   End = "replaced"    // by a session with other streams
-	Moved      End = "moved"       // the viewer ended it, having been told to open a session at another edge
-	Shed       End = "shed"        // the edge could not carry even its lowest layers
-	Revoked    End = "revoked"     // its holder or its token
-	ByOperator End = "by-operator" // through the API
-	EdgeFailed End = "edge-failed" // and no backup edge could go on with it
-	Closed     End = "closed"      // by the edge, for any other reason
-	Migrated   End = "migrated"    // it goes on at another edge, which will write its line
+	Left        End = "left"        // the viewer ended it
+	TimedOut    End = "timed-out"   // the viewer fell silent
+	Replaced    End = "replaced"    // by a session with other streams
+	Moved       End = "moved"       // the viewer ended it, having been told to open a session at another edge
+	Shed        End = "shed"        // the edge could not carry even its lowest layers
+	Revoked     End = "revoked"     // its holder or its token
+	ByOperator  End = "by-operator" // through the API
+	EdgeFailed  End = "edge-failed" // and no backup edge could go on with it
+	Closed      End = "closed"      // by the edge, for any other reason
+	Unconnected End = "unconnected" // it never connected, and has no line
+	Migrated    End = "migrated"    // it goes on at another edge, which will write its line
 )
 
 // PublicID names a session or a certificate in logs. A session's own ID would let the reader end it.

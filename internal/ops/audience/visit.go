@@ -27,6 +27,7 @@ type Observation struct {
 	OnBest      bool      // that is its sender's highest
 	Limit       int       // the place in Limits of what keeps it from a higher one, or -1
 	Idle        bool      // nobody sends any of its streams, so it is connected and yet no viewer
+	TooThin     bool      // its link has no room for the lowest layers
 	Quality     Quality
 	FirstFrame  time.Duration // from its offer; zero until then
 	Final       *Detail       // nil until the session has left this edge
@@ -53,21 +54,26 @@ type Detail struct {
 type Identity struct {
 	Session, Fingerprint string
 	Broadcast            string
+	Device               string // as DeviceOf gives it
 	Holder               signal.Holder
 }
 
 // Visit is one session's stay at one edge. Its methods may be called from any goroutine.
 type Visit struct {
-	viewer Viewer
+	viewer    Viewer
+	arrivedAt time.Time
+	arrival   string // why it has migrated here
 
 	// These belong to the Register.
 	counts  *entry
-	counted bool // as one of its broadcast's sessions, here or at an earlier edge
+	group   *Group // its device's, in those counts
+	counted bool   // as one of its broadcast's sessions, here or at an earlier edge
 
 	mu         sync.Mutex
 	identity   Identity
 	publicID   string // empty until a list needs it
 	history    History
+	diary      diary
 	frozen     bool
 	quality    Quality // as of the latest observation
 	numberedIn *entry  // nil until Register.Number has given it a number at this edge
@@ -78,7 +84,15 @@ func NewVisit(viewer Viewer, identity Identity, history History) *Visit {
 	if history.Started == 0 {
 		history.Started, history.Layer = time.Now().UnixMilli(), -1
 	}
-	return &Visit{viewer: viewer, identity: identity, history: history, counted: history.Migrations > 0}
+	return &Visit{viewer: viewer, identity: identity, history: history, arrivedAt: time.Now(), counted: history.Migrations > 0}
+}
+
+// NoteMigration says why the session has come from another edge. Call it before the visit is added.
+func (v *Visit) NoteMigration(planned bool) *Visit {
+	if v.arrival = string(EdgeFailed); planned {
+		v.arrival = "handed-over"
+	}
+	return v
 }
 
 // History returns the session's history so far.
@@ -102,6 +116,18 @@ func (v *Visit) whose() Identity {
 	return v.identity
 }
 
+// begin is for a visit that has just been given its counts.
+func (v *Visit) begin() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	first := Event{At: time.UnixMilli(v.history.Started), Kind: Joined}
+	if v.history.Migrations > 0 {
+		first = Event{At: v.arrivedAt, Kind: Arrived, Reason: v.arrival}
+	}
+	v.group = v.counts.group(v.identity.Device)
+	v.diary.note(first)
+}
+
 // count adds an observation to the session's history and to its broadcast's counts. The span is the time since the last.
 func (v *Visit) count(now mono.Time, seen Observation, watching bool, span time.Duration) {
 	v.mu.Lock()
@@ -119,15 +145,18 @@ func (v *Visit) count(now mono.Time, seen Observation, watching bool, span time.
 	v.quality, history.Idle = seen.Quality, seen.Idle
 	totals.Bytes += seen.Quality.Bytes - earlier.Bytes
 	history.Packets, history.Lost = history.Packets+seen.Quality.Packets-earlier.Packets, history.Lost+seen.Quality.Lost-earlier.Lost
+	v.diary.observe(seen, seen.Quality.Packets-earlier.Packets, seen.Quality.Lost-earlier.Lost)
 	if !v.frozen && seen.FrozenSince == 0 { // a freeze that is observed is counted by that
-		v.countFreezes(seen.Quality.Freezes-earlier.Freezes, seen.Quality.FrozenTime-earlier.FrozenTime)
+		v.countFreezes(seen, seen.Quality.Freezes-earlier.Freezes, seen.Quality.FrozenTime-earlier.FrozenTime)
 	}
 	if !watching || seen.Idle {
 		return
 	}
 	if seen.Limit >= 0 {
 		history.Limited[seen.Limit] += span.Milliseconds()
+		v.group.LimitedMS += span.Milliseconds()
 	}
+	v.group.Viewers, v.group.WatchMS = v.group.Viewers+1, v.group.WatchMS+span.Milliseconds()
 	history.Layer = seen.Layer
 	if history.watch(span.Milliseconds()); history.Watched > ordinalLife.Milliseconds() {
 		history.Ordinal = nil
@@ -138,19 +167,26 @@ func (v *Visit) count(now mono.Time, seen Observation, watching bool, span time.
 	}
 	if seen.OnBest {
 		gauges.OnBest++
+		v.group.OnBest++
 	}
 	wasFrozen := v.frozen
 	if v.frozen = seen.FrozenSince != 0; !v.frozen {
 		return
 	}
+	v.group.Frozen++
 	if gauges.Frozen++; wasFrozen {
-		v.countFreezes(0, span)
+		v.countFreezes(seen, 0, span)
 	} else {
-		v.countFreezes(1, now.Sub(seen.FrozenSince))
+		v.countFreezes(seen, 1, now.Sub(seen.FrozenSince))
 	}
 }
 
-func (v *Visit) countFreezes(freezes int64, lasting time.Duration) {
+func (v *Visit) countFreezes(seen Observation, freezes int64, lasting time.Duration) {
+	if freezes == 0 && lasting == 0 {
+		return
+	}
+	v.diary.freeze(seen, freezes, lasting)
+	v.group.Freezes, v.group.FrozenMS = v.group.Freezes+freezes, v.group.FrozenMS+lasting.Milliseconds()
 	totals := &v.counts.Totals
 	v.history.Freezes, v.history.Frozen = v.history.Freezes+int(freezes), v.history.Frozen+lasting.Milliseconds()
 	totals.Freezes += freezes
@@ -163,7 +199,7 @@ func (v *Visit) describe(edge string, detail Detail) Session {
 	v.mu.Unlock()
 	session := Session{
 		Version: SessionVersion, ID: PublicID(identity.Session), Client: PublicID(identity.Fingerprint),
-		Holder: identity.Holder.Name, Token: identity.Holder.Token, Broadcast: identity.Broadcast,
+		Holder: identity.Holder.Name, Token: identity.Holder.Token, Broadcast: identity.Broadcast, Device: identity.Device,
 		Streams: detail.Streams, Edge: edge, Link: detail.Link, Started: time.UnixMilli(history.Started).UTC(), End: detail.End,
 		FirstFrameMS: history.FirstFrame, WatchSeconds: seconds(history.Watched),
 		Freezes: history.Freezes, FrozenSeconds: seconds(history.Frozen), Frozen: frozen, Migrations: history.Migrations,

@@ -83,9 +83,7 @@ func (s Sessions) WriteTable(out io.Writer) error {
 	if s.Total > len(s.Sessions) {
 		fmt.Fprintf(w, "These are %d of %d sessions.\n", len(s.Sessions), s.Total)
 	}
-	if len(s.Unreached) > 0 {
-		fmt.Fprintf(w, "Warning: %s did not answer, and may have more.\n", shortList(s.Unreached))
-	}
+	writeUnreached(w, s.Unreached)
 	return w.Flush()
 }
 

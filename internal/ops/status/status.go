@@ -76,6 +76,8 @@ type Node struct {
 	RecordingFails bool `json:"recording_fails,omitempty"`
 	// Full is the limit for which its edge refuses newcomers now.
 	Full signal.Limit `json:"full,omitempty"`
+	// Demand is what its edge's viewers want, as a share of what it carries.
+	Demand float64 `json:"demand,omitempty"`
 	Audience
 	Capacity         Capacity     `json:"capacity,omitzero"`
 	Room             Room         `json:"room,omitzero"`

@@ -4,6 +4,7 @@ import * as broadcasts from './broadcasts.js';
 import { Model } from './model.js';
 import * as panels from './panels.js';
 import { patch } from './patch.js';
+import * as quality from './quality.js';
 import { drawTree } from './tree.js';
 import { Trend } from './trend.js';
 
@@ -114,17 +115,28 @@ function chartedBroadcast() {
   return chosenBroadcast || broadcasts.matching(latest?.broadcasts, broadcastFilter.value.trim())[0]?.name;
 }
 
-async function showChart() {
+function showChart() {
+  showOfBroadcast('chart', '', broadcasts.chart);
+  showOfBroadcast('quality', '/quality', (answer, name) => quality.list(name, answer));
+}
+
+/**
+ * Fills an element with something that the API says of the charted broadcast.
+ * @param {string} id
+ * @param {string} path below the broadcast's
+ * @param {(answer: any, name: string) => Element[]} draw
+ */
+async function showOfBroadcast(id, path, draw) {
   const name = chartedBroadcast();
   /** @type {Element[]} */
   let contents = [];
   try {
-    if (name) contents = broadcasts.chart(await (await call(`/broadcasts/${encodeURIComponent(name)}`, 'GET')).json());
+    if (name) contents = draw(await (await call(`/broadcasts/${encodeURIComponent(name)}${path}`, 'GET')).json(), name);
   } catch (error) {
-    contents = [html('p', { 'data-tone': 'warn' }, `No chart of ${name}: ${Refusal.from(error, 'unreachable').message}`)];
+    contents = [html('p', { 'data-tone': 'warn' }, `No ${id} of ${name}: ${Refusal.from(error, 'unreachable').message}`)];
   }
   await released;
-  if (name === chartedBroadcast()) fill('chart', contents);
+  if (name === chartedBroadcast()) fill(id, contents);
 }
 
 function showSenders() {

@@ -13,6 +13,7 @@
  * @property {boolean} [timedData] fire "message", "caption" and "sei". It is off by default, since every frame must then pass a worker (journal/timed-data.md)
  * @property {number} [playoutDelay] how long to buffer, from 10 to 2000 ms, so that all viewers are in step; by default the edge chooses for each
  * @property {boolean} [fallback] true by default, which plays by HLS while WebRTC cannot be had, if the fleet has a packager
+ * @property {boolean} [reports] true by default, which tells the fleet of freezes and of failures to start
  * @property {string} [edge] the edge to try first
  */
 

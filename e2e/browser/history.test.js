@@ -1,0 +1,41 @@
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+import { openPage } from './support/browsers.js';
+import { Cluster } from './support/cluster.js';
+import { ROOT } from './support/programs.js';
+import { sleep, until } from './support/wait.js';
+import { plays } from './support/watch-page.js';
+
+test('after a viewer has left, its history has the freeze that its player showed, and another\'s has its failure to start', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, seats: 1 });
+  const sender = await cluster.send([{ stream: 'game' }]);
+  const { admin } = cluster.node('origin-2');
+  /** @param {string} holder @param {string} kind */
+  const eventOf = async (holder, kind) => {
+    /** @type {{kind: string, seconds: number, reason?: string}[]} */
+    let events = [];
+    await until(`${holder} to have a ${kind}`, async () => {
+      const { sessions } = await (await fetch(`${admin}/api/v1/history?holder=${holder}`)).json();
+      events = sessions.flatMap((/** @type {{events: typeof events}} */ session) => session.events).filter((/** @type {{kind: string}} */ event) => event.kind === kind);
+      return events.length > 0;
+    });
+    return events.sort((a, b) => b.seconds - a.seconds)[0];
+  };
+  const ann = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.sign('--holder=ann')}`);
+  await plays(ann, 'game');
+  const bob = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.sign('--holder=bob')}`);
+  await bob.locator('[data-state="full"]').waitFor();
+  await sleep(1500);
+  process.kill(sender.pid, 'SIGSTOP');
+  await sleep(1500);
+  process.kill(sender.pid, 'SIGCONT');
+  await sleep(1500);
+  await bob.goto('about:blank');
+  await ann.goto('about:blank');
+
+  assert.ok((await eventOf('ann', 'player-freeze')).seconds > 1);
+  assert.equal((await eventOf('bob', 'player-no-start')).reason, 'full');
+  const fleetPage = await openPage(t, admin);
+  await fleetPage.locator('#quality', { hasText: /linux|mac/ }).waitFor();
+  await fleetPage.screenshot({ path: `${ROOT}/reports/browser/fleet-quality.png`, fullPage: true });
+});
