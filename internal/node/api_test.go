@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -160,6 +161,28 @@ func TestASessionThatAnOperatorEndsDoesNotComeBackThroughItsBackup(t *testing.T)
 		f.edges[0].Close()
 		f.edges[2].Close()
 		f.expect(f.api(f.origin, "DELETE /sessions/"+id, ""), http.StatusServiceUnavailable, signal.Unavailable)
+	})
+}
+
+func TestOurClientDoesNotAskItsWayBackIntoASessionThatAnOperatorEnded(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		f := newMigratingFleet(t)
+		ticket := f.tokenFor("ann", token.Watch)
+		first, second := f.watchWith(f.origin, "/whep/cup/game", ticket), f.watchWith(f.origin, "/whep/cup/game", ticket)
+		time.Sleep(time.Second)
+		f.expect(f.api(f.origin, "DELETE /sessions/"+answerOf[status.Sessions](f.cluster, f.origin, "GET /sessions", "").Sessions[0].ID, ""), http.StatusNoContent, "")
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		var err error
+		for err == nil {
+			_, err = first.Next(ctx)
+		}
+		if !strings.Contains(err.Error(), string(signal.ByOperator)) {
+			t.Errorf("the viewer is told: %v", err)
+		}
+		f.play(second, 5*time.Second)
+		f.watchWith(f.origin, "/whep/cup/game", ticket) // as after a reload
 	})
 }
 

@@ -35,7 +35,7 @@ func TestOneQueryTellsAViewersStoryAfterItsEdgesHaveChanged(t *testing.T) {
 		}
 		f.expect(report(f.origin.self.URL+"/report/cup", `{"events":[{"kind":"no-start","ago_ms":20000,"lasted_ms":10000,"reason":"full"}]}`), 204, "")
 		granted := f.ask(ticket, "?edge=near-1", dial.Options{CounterMode: true})
-		conn, session := testkit.Must(granted.Connect(t.Context(), ample)), granted.Answer.Location
+		conn, session := testkit.Must(granted.Connect(t.Context(), ample)), granted.Location
 		time.Sleep(3 * time.Second)
 		f.expect(report(session+"/report", `{"events":[{"kind":"freeze","ago_ms":700,"lasted_ms":600,"reason":"\"<i>"}]}`), 204, "")
 		for body, reason := range map[string]signal.Reason{

@@ -20,6 +20,7 @@ func (n *Node) operators(tokens token.Verifier) http.Handler {
 	config := admin.Config{
 		Peers: n.peers(), Collector: n.collector, Revocations: n.revocations, Loopback: n.plan.admin.Addr().IsLoopback(), Tokens: tokens,
 		State: n.state, InService: n.inService, Stuck: n.stuck, Report: n.report, Drain: func() { n.Drain() }, Metrics: metrics{n},
+		BarClient: n.holders.Bar,
 		EndViewer: func(ctx context.Context, session string) error {
 			return n.edge.Expel(ctx, session, audience.ByOperator)
 		},

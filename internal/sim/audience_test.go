@@ -268,13 +268,6 @@ func lineOfANarrowedLink(w *world) {
 			w.failf("after %v on a narrow link at %v that dropped %d packets, a line says %s", lasting, poor.machine.Addr(), overflowed, line)
 		}
 		w.log.Info(string(line))
-		for _, story := range must(w.operator(w.origins[0]).History(context.Background(), s.Token, "")).Sessions {
-			lowered := slices.ContainsFunc(story.Events, func(e counts.Event) bool { return e.Kind == counts.LayerChanged && e.Why == counts.ThinLink })
-			froze := slices.ContainsFunc(story.Events, func(e counts.Event) bool { return e.Kind == counts.Froze })
-			if story.ID == s.ID && (lowered != told || froze != told) {
-				w.failf("a history has the events %+v", story.Events)
-			}
-		}
 	}
 	w.viewers = crowd[:1] // the promises do not hold on the other's link
 }

@@ -24,6 +24,7 @@ type Holders struct {
 	mu       sync.Mutex
 	holdings map[string]holding // by session; some may have ended
 	pruneAt  int
+	barred   map[barredClient]mono.Time // until when
 }
 
 // holding is what entitles one session.
@@ -73,11 +74,13 @@ func NewHolders(tokens token.Verifier, session func(id string) (Session, bool)) 
 
 // add registers a session, or refuses it. The check follows the entry, so a revocation cannot fall between the two.
 func (h *Holders) add(session string, held holding) error {
-	if held.holder == (signal.Holder{}) {
-		return nil
-	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if h.isBarred(held) {
+		return errBarred
+	} else if held.holder == (signal.Holder{}) {
+		return nil
+	}
 	if len(h.holdings) >= h.pruneAt {
 		maps.DeleteFunc(h.holdings, func(id string, old holding) bool {
 			_, lives := h.session(id)

@@ -27,6 +27,7 @@ const (
 	Unauthorized     Reason = "unauthorized"
 	Forbidden        Reason = "forbidden"
 	Revoked          Reason = "revoked"
+	ByOperator       Reason = "by-operator"      // the viewer's last session was ended through the API
 	TimeUp           Reason = "time-up"          // the token's until has passed
 	TooManyScreens   Reason = "too-many-screens" // newer screens of the viewer's account have taken its place
 	BadRequest       Reason = "bad-request"
@@ -125,7 +126,7 @@ func (r Reason) status() int {
 		return http.StatusConflict
 	case Unauthorized:
 		return http.StatusUnauthorized
-	case Forbidden, Revoked, TimeUp, TooManyScreens:
+	case Forbidden, Revoked, ByOperator, TimeUp, TooManyScreens:
 		return http.StatusForbidden
 	case UnsupportedCodec, UnexpectedSDP:
 		return http.StatusUnprocessableEntity

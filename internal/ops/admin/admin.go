@@ -41,6 +41,7 @@ type Config struct {
 	Metrics     prometheus.Collector
 	// EndViewer ends one of an edge's sessions, and returns once no backup can take it over.
 	EndViewer func(ctx context.Context, session string) error
+	BarClient func(broadcast, client string)
 	// MakePicture returns a stream's latest keyframe as a JPEG. It is nil unless the node is a packager.
 	MakePicture func(ctx context.Context, stream media.StreamID, width int) ([]byte, error)
 }
@@ -61,7 +62,8 @@ func New(config Config) *Service {
 		return config.Report(), nil
 	})
 	sessionsCall.Handle(config.Calls, config.Collector.findSessions)
-	endSessionCall.Handle(config.Calls, s.endOwnSession)
+	whoseCall.Handle(config.Calls, s.whoseSession)
+	expelCall.Handle(config.Calls, s.expel)
 	if config.MakePicture != nil {
 		pictureCall.Handle(config.Calls, func(ctx context.Context, r pictureRequest) ([]byte, error) {
 			return config.MakePicture(ctx, r.Stream, r.Width)

@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	sessionsCall   rpc.Method[SessionQuery, foundSessions] = "sessions"
-	endSessionCall rpc.Method[string, ending]              = "end-by-operator"
+	sessionsCall rpc.Method[SessionQuery, foundSessions] = "sessions"
+	whoseCall    rpc.Method[string, expulsion]           = "whose-session"
+	expelCall    rpc.Method[expulsion, ending]           = "expel"
 
 	// inspectWithin is how long an edge waits for its shards to describe their viewers.
 	inspectWithin = 500 * time.Millisecond
@@ -124,38 +125,59 @@ func mergeSessions(edges []string, query SessionQuery, ask func(string, SessionQ
 	return page, more
 }
 
-// ending is what has come of asking one edge to end a session.
+// expulsion names a session that is to end, and the client that is not to open another. It is zero if there is no such session.
+type expulsion struct {
+	Session           string // its public ID
+	Broadcast, Client string
+}
+
+// ending is what has come of an expulsion at one edge.
 type ending struct {
 	Found bool
 	Ended bool // and no backup can take it over
 }
 
-func (s *Service) endOwnSession(ctx context.Context, publicID string) (ending, error) {
-	id, found := s.Collector.register.Named(publicID)
+func (s *Service) whoseSession(_ context.Context, publicID string) (expulsion, error) {
+	if session, found := s.Collector.register.Named(publicID); found {
+		return expulsion{publicID, session.Broadcast, token.ClientID(session.Fingerprint)}, nil
+	}
+	return expulsion{}, nil
+}
+
+func (s *Service) expel(ctx context.Context, e expulsion) (ending, error) {
+	s.BarClient(e.Broadcast, e.Client)
+	session, found := s.Collector.register.Named(e.Session)
 	if !found {
 		return ending{}, nil
 	}
-	err := s.EndViewer(ctx, id)
+	err := s.EndViewer(ctx, session.Session)
 	return ending{Found: err == nil || signal.AsRefusal(err).Reason != signal.NoSession, Ended: err == nil}, nil
 }
 
-// EndSession ends a viewer's session at whichever edge has it, and returns once no backup can take it over.
+// EndSession ends a viewer's session at whichever edge has it, and returns once no backup can take it over. Every edge that answers refuses its client.
 func (s *Service) EndSession(ctx context.Context, publicID string) error {
 	var silent []string
 	for _, pause := range []time.Duration{0, betweenEdges} {
 		time.Sleep(pause)
 		edges := s.Running(fleet.Edge)
-		replies := peers.Call(ctx, s.Peers, edges, endSessionCall, publicID)
-		silent = peers.Silent(edges, replies)
-		ended, unconfirmed := false, false
-		for edge, reply := range replies {
-			if ended = ended || reply.Ended; reply.Found && !reply.Ended {
-				unconfirmed, silent = true, append(silent, edge)
-			}
+		whose := peers.Call(ctx, s.Peers, edges, whoseCall, publicID)
+		silent, edges = peers.Silent(edges, whose), slices.Sorted(maps.Keys(whose))
+		holder := slices.IndexFunc(edges, func(edge string) bool { return whose[edge].Session != "" })
+		if holder < 0 {
+			continue
 		}
-		if ended && !unconfirmed {
+		// The client asks again as soon as its session ends, so the other edges hear first.
+		e := whose[edges[holder]]
+		peers.Call(ctx, s.Peers, edges, expelCall, expulsion{Broadcast: e.Broadcast, Client: e.Client})
+		replies := peers.Call(ctx, s.Peers, edges, expelCall, e)
+		unconfirmed := slices.DeleteFunc(slices.Clone(edges), func(edge string) bool {
+			reply, answered := replies[edge]
+			return reply.Ended || !reply.Found && (answered || whose[edge].Session == "")
+		})
+		if len(unconfirmed) == 0 && slices.ContainsFunc(edges, func(edge string) bool { return replies[edge].Ended }) {
 			return nil
 		}
+		silent = append(silent, unconfirmed...)
 	}
 	if slices.Sort(silent); len(silent) > 0 {
 		return signal.Refuse(signal.Unavailable, "the session may go on at an edge that has not answered, or that is of release 0.7.1: %.200s", strings.Join(silent, ", "))

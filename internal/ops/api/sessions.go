@@ -48,7 +48,7 @@ func (a *api) addSessions() {
 	})
 	addRaw(a, huma.Operation{
 		OperationID: "end-session", Method: http.MethodDelete, Path: "/sessions/{session}", Summary: "End one viewer's session",
-		Description: "After a 204, no backup edge can take it over. Its token stays good. After a 503 it may go on: send the request again.",
+		Description: "After a 204, no backup edge can take it over. Our players are told `by-operator`, and stop. The token stays good, so revoke that to keep out a viewer who reloads the page. After a 503 it may go on: send the request again.",
 	}, func(ctx context.Context, in *atSession) (*struct{}, error) {
 		return nil, a.fleet.EndSession(ctx, in.Session)
 	})

@@ -37,14 +37,14 @@ func (r *Register) present(connected bool) []*Visit {
 	return slices.DeleteFunc(slices.Clone(r.visits), func(visit *Visit) bool { return connected && visit.counts == nil })
 }
 
-// Named returns the own ID of the session that has a public one, if that is at this edge.
-func (r *Register) Named(publicID string) (session string, found bool) {
+// Named returns the session that has a public ID, if that is at this edge.
+func (r *Register) Named(publicID string) (session Identity, found bool) {
 	for _, visit := range r.present(false) {
 		if visit.place().ID == publicID {
-			return visit.whose().Session, true
+			return visit.whose(), true
 		}
 	}
-	return "", false
+	return session, false
 }
 
 // Find describes the first of the connected sessions that match and come after a place, up to a limit.

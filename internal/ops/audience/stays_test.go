@@ -24,7 +24,9 @@ func (*scriptedViewer) Inspect(answer func(Detail)) { answer(Detail{}) }
 var ann = Identity{Broadcast: "cup", Device: "iphone", Holder: signal.Holder{Name: "ann", Token: "token-1"}}
 
 // bubbleNow is the time in a synctest bubble, which begins before the process did.
-func bubbleNow() mono.Time { return mono.Start.Add(time.Since(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC))) }
+func bubbleNow() mono.Time {
+	return mono.Start.Add(time.Since(time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)))
+}
 
 func anybody(Identity) bool { return true }
 

@@ -3,7 +3,7 @@ const LOCAL = ['unreachable', 'unfed', 'draining', 'unavailable', 'busy', 'rate-
 /** These say that the edges can take no viewer now. */
 export const NO_ROOM = ['full', 'queued', 'measuring'];
 const PASSING = [...LOCAL, ...NO_ROOM, 'not-live', 'door-busy', 'offline', 'no-connection', 'no-picture', 'link-too-thin', 'packet-loss'];
-const DENIALS = ['unauthorized', 'forbidden', 'revoked', 'time-up', 'too-many-screens'];
+const DENIALS = ['unauthorized', 'forbidden', 'revoked', 'by-operator', 'time-up', 'too-many-screens'];
 
 /** Why a request failed: a server's stable `reason`, "unreachable" if no server answered, or one that the player gives itself. */
 export class Refusal extends Error {

@@ -7,6 +7,7 @@ import { Fallback } from './fallback.js';
 import { Focus } from './focus.js';
 import { Languages } from './languages.js';
 import { Lineup } from './lineup.js';
+import { reportOn } from './reports.js';
 import { Session } from './session.js';
 import { Sound } from './sound.js';
 import { Stage } from './stage.js';
@@ -78,6 +79,7 @@ export class Viewer extends EventTarget {
     const { signal } = this.#closing;
     addEventListener('pagehide', () => this.#release(true), { signal });
     addEventListener('pageshow', () => (this.#pageHidden = false), { signal });
+    reportOn(this, options, signal);
     this.#run();
   }
 

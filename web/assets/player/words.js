@@ -32,6 +32,7 @@ const FAILURES = {
   expired: 'This link has expired. Ask for a new one.',
   unauthorized: 'This link is incomplete or damaged. Copy all of it, or ask for a new one.',
   revoked: 'This link has been withdrawn.',
+  'by-operator': 'The broadcaster has stopped the video on this screen.',
   'time-up': 'The time for this link is over.',
   'too-many-screens': 'This account is now watching on another screen. Reload the page to watch here.',
   'unsupported-codec': 'This browser cannot play this kind of video. Try another browser.',
