@@ -20,6 +20,7 @@ func (f Fleet) WriteRows(out io.Writer, rows Rows) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	f.writeTotals(w)
 	if rows.Find == "" {
+		f.writeDemand(w)
 		f.writeZoneLosses(w)
 	}
 	f.writeBroadcasts(w)
@@ -42,7 +43,6 @@ func (f Fleet) writeTotals(w io.Writer) {
 	if t.CoveredInInterim > 0 {
 		fmt.Fprintf(w, "Covered in the interim:\t%d more, if a dead edge is back within 15 s\n", t.CoveredInInterim)
 	}
-	f.writeDemand(w)
 	f.writeCapacity(w)
 	fmt.Fprintf(w, "In trouble:\t%d frozen, %d on links too thin for the lowest layers\n", t.Frozen, t.TooThin)
 	fmt.Fprintf(w, "Layers watched:\t%d, lowest first\n", t.Layers)
