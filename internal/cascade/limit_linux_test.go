@@ -3,11 +3,11 @@ package cascade
 import (
 	"bufio"
 	"encoding/binary"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
-	"net/netip"
 	"os"
 	"os/exec"
 	"runtime"
@@ -32,7 +32,7 @@ var (
 	edgeCounts  = flag.String("edges", "1,10,50", "the numbers of edges that it feeds, one after another")
 	streamCount = flag.Int("streams", 8, "how many streams each edge takes; over 8, edges would have to subscribe")
 	rateScale   = flag.Float64("scale", 1, "each stream's bitrate, in units of 8 Mbit/s")
-	relayOf     = flag.String("relay-of", "", "run as that relay, below the origin at this address")
+	relayOf     = flag.String("relay-of", "", "run as that relay, below these origins")
 )
 
 const (
@@ -45,8 +45,7 @@ const (
 // the most media that reached clean edges: those that got every frame, intact and in time. docs/reference/performance.md has the command.
 func BenchmarkRelayLimit(b *testing.B) {
 	debug.SetGCPercent(400)
-	if *relayOf != "" {
-		runRelay(b)
+	if runAsRelay(b) {
 		return
 	}
 	origin := start(b, Config{Name: "origin", Tier: Origin})
@@ -63,45 +62,68 @@ func BenchmarkRelayLimit(b *testing.B) {
 		time.Sleep(settleFor)
 		usedBefore := usedBy()
 		tallies, bytesEach := cleanEdges(edges, &sent, measureFor)
-		cores := (usedBy() - usedBefore).Seconds() / measureFor.Seconds()
-		delays := []time.Duration{0}
-		for _, t := range tallies {
-			delays = append(delays, t.delays...)
-		}
-		slices.Sort(delays)
+		used, delays := usedBy().since(usedBefore, measureFor), delaysOf(tallies)
 		each := 8 * bytesEach / 1e9
 		peak = max(peak, each*float64(len(tallies)))
-		fmt.Printf("%d of %d edges, %.1f of %.1f Gbit/s, %.2f cores, delay %.1f/%.1f ms\n", len(tallies), len(edges), each*float64(len(tallies)), each*float64(len(edges)),
-			cores, delays[len(delays)/2].Seconds()*1e3, delays[len(delays)*99/100].Seconds()*1e3)
+		fmt.Printf("%d of %d edges, %.1f of %.1f Gbit/s, %v, delay %.1f/%.1f ms\n", len(tallies), len(edges), each*float64(len(tallies)), each*float64(len(edges)),
+			used, delays[len(delays)/2].Seconds()*1e3, delays[len(delays)*99/100].Seconds()*1e3)
 	}
 	b.ReportMetric(peak, "Gbit/s")
 }
 
-// spawnRelay returns the relay's address, and a function that gives the processor time that it has used.
-func spawnRelay(b *testing.B, origin *Node) (Peer, func() time.Duration) {
-	cmd := exec.CommandContext(b.Context(), "taskset", "-c", *relayCPUs, os.Args[0], "-test.run=^$", "-test.bench=RelayLimit", "-relay-of", origin.Addr().String())
-	in, out := testkit.Must(cmd.StdinPipe()), bufio.NewScanner(testkit.Must(cmd.StderrPipe()))
-	if err := cmd.Start(); err != nil || !out.Scan() {
+// usage is what a relay has used so far, or in each second.
+type usage struct {
+	Processor, Tree      float64 // seconds
+	Drops, Asked, Memory uint64  // datagrams, chunks and the peak in MB
+}
+
+func (u usage) since(before usage, d time.Duration) usage {
+	return usage{(u.Processor - before.Processor) / d.Seconds(), (u.Tree - before.Tree) / d.Seconds(), u.Drops - before.Drops, u.Asked - before.Asked, u.Memory}
+}
+
+func (u usage) String() string {
+	return fmt.Sprintf("%.2f cores (the tree %.2f), %d MB, %d drops, %d repairs", u.Processor, u.Tree, u.Memory, u.Drops, u.Asked)
+}
+
+// spawnRelay returns the relay's address, and a function that asks for its usage.
+func spawnRelay(b *testing.B, origins ...*Node) (Peer, func() usage) {
+	var peers []Peer
+	for _, origin := range origins {
+		peers = append(peers, origin.peer())
+	}
+	cmd := exec.CommandContext(b.Context(), "taskset", "-c", *relayCPUs, os.Args[0], "-test.run=^$", "-test.bench="+b.Name(), "-relay-of", string(testkit.Must(json.Marshal(peers))))
+	in, out := testkit.Must(cmd.StdinPipe()), json.NewDecoder(testkit.Must(cmd.StderrPipe()))
+	var relay Peer
+	if err := cmd.Start(); err != nil || out.Decode(&relay) != nil {
 		b.Fatal("the relay did not start: ", err)
 	}
 	b.Cleanup(func() { _ = cmd.Wait() })
-	return Peer{Name: "relay", Tier: Relay, Addr: netip.MustParseAddrPort(out.Text())}, func() time.Duration {
+	return relay, func() (u usage) {
 		fmt.Fprintln(in)
-		out.Scan()
-		return testkit.Must(time.ParseDuration(out.Text()))
+		if err := out.Decode(&u); err != nil {
+			b.Fatal("the relay has ended: ", err)
+		}
+		return u
 	}
 }
 
-// runRelay prints its address, and then its processor time for each line that it reads.
-func runRelay(b *testing.B) {
-	runtime.GOMAXPROCS(runtime.NumCPU() + 2) // as a node has it
-	origin := Peer{Name: "origin", Tier: Origin, Addr: netip.MustParseAddrPort(*relayOf)}
-	fmt.Fprintln(os.Stderr, start(b, Config{Name: "relay", Tier: Relay, Parents: func() []Peer { return []Peer{origin} }}).Addr())
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
-		var usage syscall.Rusage
-		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-		fmt.Fprintln(os.Stderr, time.Duration(usage.Utime.Nano()+usage.Stime.Nano()))
+// runAsRelay reports whether this is the relay's process. That prints its address, and then its usage for each line that it reads.
+func runAsRelay(b *testing.B) bool {
+	var origins []Peer
+	if json.Unmarshal([]byte(*relayOf), &origins) != nil {
+		return false
 	}
+	runtime.GOMAXPROCS(runtime.NumCPU() + 2) // these two are as a node has them
+	debug.SetGCPercent(50)
+	relay, out := start(b, Config{Name: "relay", Tier: Relay, Parents: func() []Peer { return origins }}), json.NewEncoder(os.Stderr)
+	_ = out.Encode(relay.peer())
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		var used syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
+		tree, _ := relay.Work()
+		_ = out.Encode(usage{float64(used.Utime.Nano()+used.Stime.Nano()) / 1e9, tree.Seconds(), relay.SocketStats().ReadDrops, relay.Stats().RepairsAsked, uint64(used.Maxrss >> 10)})
+	}
+	return true
 }
 
 // A frame begins with its checksum, its track's id, its number in that track and the time at which it was sent.
@@ -194,10 +216,15 @@ func (c *checker) Frame(now mono.Time, _ media.StreamID, frame *media.Frame) {
 
 // cleanEdges watches for a while. It returns the tallies of the edges that were clean, and the bytes a second that each was due.
 func cleanEdges(edges []*checker, sent *atomic.Int64, d time.Duration) (clean []tally, bytesEach float64) {
+	return watchEdges(edges, sent, d, 1)
+}
+
+// watchEdges is cleanEdges for edges that each take a share of what is sent.
+func watchEdges(edges []*checker, sent *atomic.Int64, d time.Duration, share float64) (clean []tally, bytesEach float64) {
 	takeTallies(edges)
 	began, before := time.Now(), sent.Load()
 	time.Sleep(d)
-	bytes, seconds := float64(sent.Load()-before), time.Since(began).Seconds()
+	bytes, seconds := share*float64(sent.Load()-before), time.Since(began).Seconds()
 	return slices.DeleteFunc(takeTallies(edges), func(t tally) bool { return t.faults > 0 || float64(t.bytes) < 0.9*bytes }), bytes / seconds
 }
 
