@@ -101,4 +101,6 @@ type Config struct {
 	Host host.Host
 	// Log defaults to slog.Default.
 	Log *slog.Logger
+
+	readsApart func(*Node) bool // only tests replace needsReader
 }

@@ -73,16 +73,16 @@ func BenchmarkRelayLimit(b *testing.B) {
 
 // usage is what a relay has used so far, or in each second.
 type usage struct {
-	Processor, Tree      float64 // seconds
-	Drops, Asked, Memory uint64  // datagrams, chunks and the peak in MB
+	Processor, Tree, Reader float64 // seconds
+	Drops, Asked, Memory    uint64  // datagrams, chunks and the peak in MB
 }
 
 func (u usage) since(before usage, d time.Duration) usage {
-	return usage{(u.Processor - before.Processor) / d.Seconds(), (u.Tree - before.Tree) / d.Seconds(), u.Drops - before.Drops, u.Asked - before.Asked, u.Memory}
+	return usage{(u.Processor - before.Processor) / d.Seconds(), (u.Tree - before.Tree) / d.Seconds(), (u.Reader - before.Reader) / d.Seconds(), u.Drops - before.Drops, u.Asked - before.Asked, u.Memory}
 }
 
 func (u usage) String() string {
-	return fmt.Sprintf("%.2f cores (the tree %.2f), %d MB, %d drops, %d repairs", u.Processor, u.Tree, u.Memory, u.Drops, u.Asked)
+	return fmt.Sprintf("%.2f cores (the tree %.2f, the reader %.2f), %d MB, %d drops, %d repairs", u.Processor, u.Tree, u.Reader, u.Memory, u.Drops, u.Asked)
 }
 
 // spawnRelay returns the relay's address, and a function that asks for its usage.
@@ -121,7 +121,7 @@ func runAsRelay(b *testing.B) bool {
 		var used syscall.Rusage
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used)
 		tree, _ := relay.Work()
-		_ = out.Encode(usage{float64(used.Utime.Nano()+used.Stime.Nano()) / 1e9, tree.Seconds(), relay.SocketStats().ReadDrops, relay.Stats().RepairsAsked, uint64(used.Maxrss >> 10)})
+		_ = out.Encode(usage{float64(used.Utime.Nano()+used.Stime.Nano()) / 1e9, tree.Seconds(), float64(relay.load.reader.Load()) / 1e9, relay.SocketStats().ReadDrops, relay.Stats().RepairsAsked, uint64(used.Maxrss >> 10)})
 	}
 	return true
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"sync"
 	"time"
 
 	"github.com/pion/rtp"
@@ -45,8 +46,9 @@ type secureLink struct {
 	dtls     *transport.DTLS
 	keys     *transport.Keys // nil until the handshake is done
 	settled  bool
-	out      *outbox.Link // set with the keys
-	in       outbox.Reader
+	out      *outbox.Link  // set with the keys
+	in       outbox.Reader // this and header belong to whoever reads the socket
+	header   rtp.Header
 }
 
 // links is the tree's Network over one UDP socket. It belongs to whoever runs the tree.
@@ -64,9 +66,9 @@ type links struct {
 
 	byID     map[hop.LinkID]*secureLink
 	byKey    map[linkKey]*secureLink
+	keysMu   sync.Mutex                      // is held to change byKey or a link's keys, and by whoever reads the socket to read them
 	arriving transport.HalfOpen[*secureLink] // children's unfinished handshakes
 	lastID   hop.LinkID
-	header   rtp.Header // reused
 	failures rate.Sometimes
 }
 
@@ -77,7 +79,7 @@ func (s *links) Dial(peer topology.Peer) hop.LinkID {
 		addr = peer.Addr
 	}
 	path := udp.Path{Peer: netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())}
-	return s.open(mono.Now(), path, rand.Uint32(), true).id
+	return s.add(mono.Now(), path, rand.Uint32(), true).id
 }
 
 // Send implements hop.Network. What goes up the tree is little, and never waits behind media.
@@ -117,11 +119,13 @@ func (s *links) Close(id hop.LinkID) {
 		l.dtls.Close()
 		s.arriving.Leave(l)
 		delete(s.byID, id)
+		s.keysMu.Lock()
+		defer s.keysMu.Unlock()
 		delete(s.byKey, l.key)
 	}
 }
 
-func (s *links) open(now mono.Time, path udp.Path, number uint32, dialled bool) *secureLink {
+func (s *links) add(now mono.Time, path udp.Path, number uint32, dialled bool) *secureLink {
 	s.lastID++
 	key := linkKey{peer: path.Peer, number: number}
 	l := &secureLink{id: s.lastID, key: key, path: path, dialled: dialled, openedAt: now}
@@ -137,6 +141,8 @@ func (s *links) open(now mono.Time, path udp.Path, number uint32, dialled bool) 
 	}
 	config.Send = func(datagram []byte) { s.socket.WriteTo(append(envelope, datagram...), path) }
 	l.dtls = transport.StartDTLS(config)
+	s.keysMu.Lock()
+	defer s.keysMu.Unlock()
 	s.byID[l.id], s.byKey[key] = l, l
 	return l
 }
@@ -150,38 +156,59 @@ func (s *links) finish(now mono.Time, l *secureLink, keys *transport.Keys, err e
 			s.log.Warn("a link's handshake failed; do both nodes hold the same cluster secret?", "peer", l.key.peer, "error", err)
 		})
 	default:
+		s.keysMu.Lock()
 		l.keys, l.out = keys, outbox.NewLink(keys, l.path, l.key.number)
+		s.keysMu.Unlock()
 		s.arriving.Leave(l)
 		s.node.Connected(now, l.id)
 	}
 }
 
 func (s *links) receive(now mono.Time, from udp.Path, datagram []byte) {
-	switch {
-	case len(datagram) <= outbox.HeaderSize:
-	case datagram[0] == toParent || datagram[0] == toChild:
-		s.receiveHandshake(now, from, binary.BigEndian.Uint32(datagram[1:]), datagram[0] == toChild, datagram[envelopeSize:])
-	case transport.Classify(datagram) == transport.KindRTP:
-		l := s.byKey[linkKey{peer: from.Peer, number: binary.BigEndian.Uint32(datagram[outbox.NumberOffset:])}]
-		if l == nil || l.keys == nil {
-			return
-		}
-		payload, err := l.keys.OpenRTP(datagram, &s.header)
-		if err != nil {
-			return
-		}
-		if !l.settled {
-			l.settled = true
-			l.dtls.Settle()
-		}
-		l.in.Read(&s.header, payload, func(message []byte) { s.node.Receive(now, l.id, message) })
+	if isHandshake(datagram) {
+		s.receiveHandshake(now, from, datagram)
+		return
+	}
+	s.open(from, datagram, func(l *secureLink, message []byte) {
+		l.settle()
+		s.node.Receive(now, l.id, message)
+	})
+}
+
+func isHandshake(datagram []byte) bool {
+	return len(datagram) > outbox.HeaderSize && (datagram[0] == toParent || datagram[0] == toChild)
+}
+
+// open delivers the messages that a datagram completes, if it is authentic. Each is valid only during the call.
+// It is for whoever reads the socket, who need not be the one that runs the tree.
+func (s *links) open(from udp.Path, datagram []byte, deliver func(l *secureLink, message []byte)) {
+	if len(datagram) <= outbox.HeaderSize || transport.Classify(datagram) != transport.KindRTP {
+		return
+	}
+	s.keysMu.Lock()
+	l := s.byKey[linkKey{peer: from.Peer, number: binary.BigEndian.Uint32(datagram[outbox.NumberOffset:])}]
+	keyed := l != nil && l.keys != nil
+	if s.keysMu.Unlock(); !keyed {
+		return
+	}
+	if payload, err := l.keys.OpenRTP(datagram, &l.header); err == nil {
+		l.in.Read(&l.header, payload, func(message []byte) { deliver(l, message) })
 	}
 }
 
-func (s *links) receiveHandshake(now mono.Time, from udp.Path, number uint32, dialled bool, record []byte) {
+// settle notes that the peer has finished its handshake too.
+func (l *secureLink) settle() {
+	if !l.settled {
+		l.settled = true
+		l.dtls.Settle()
+	}
+}
+
+func (s *links) receiveHandshake(now mono.Time, from udp.Path, datagram []byte) {
+	number, dialled, record := binary.BigEndian.Uint32(datagram[1:]), datagram[0] == toChild, datagram[envelopeSize:]
 	l := s.byKey[linkKey{peer: from.Peer, number: number}]
 	if l == nil && !dialled && !s.leaf && isClientHello(record) {
-		l = s.open(now, from, number, false)
+		l = s.add(now, from, number, false)
 		if displaced, ok := s.arriving.Enter(from.Peer.Addr(), l); ok {
 			s.Close(displaced.id)
 		}

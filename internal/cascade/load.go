@@ -10,21 +10,22 @@ import (
 
 // loadMeter measures how near a parent is to the limit of its processors.
 type loadMeter struct {
-	tree atomic.Int64 // how long the tree has run
-	busy atomic.Int64 // the sum of the samples' Busy
+	tree   atomic.Int64 // how long the tree has run
+	reader atomic.Int64 // and how long readers have
+	busy   atomic.Int64 // the sum of the samples' Busy
 
-	sampledAt            mono.Time
-	lastTree, lastWorker time.Duration
+	sampledAt                        mono.Time
+	lastTree, lastReader, lastWorker time.Duration
 }
 
-// sampleWork describes the time since the last call. It counts the busier of the tree and the average worker.
+// sampleWork describes the time since the last call. It counts the busiest of the tree, the reader and the average worker.
 // A sum would count twice, since each one's time includes that for which the other had its core.
 func (n *Node) sampleWork(now mono.Time) downstream.WorkSample {
 	tree, sending := n.Work()
-	m, worker := &n.load, sending/time.Duration(n.config.Workers)
-	s := downstream.WorkSample{Span: now.Sub(m.sampledAt), Busy: max(tree-m.lastTree, worker-m.lastWorker), Sending: worker - m.lastWorker}
+	m, reader, worker := &n.load, time.Duration(n.load.reader.Load()), sending/time.Duration(n.config.Workers)
+	s := downstream.WorkSample{Span: now.Sub(m.sampledAt), Busy: max(tree-m.lastTree, reader-m.lastReader, worker-m.lastWorker), Sending: worker - m.lastWorker}
 	s.Sent, s.Unsent = n.links.outbox.TakeCounts()
-	m.sampledAt, m.lastTree, m.lastWorker = now, tree, worker
+	m.sampledAt, m.lastTree, m.lastReader, m.lastWorker = now, tree, reader, worker
 	m.busy.Add(int64(s.Busy))
 	return s
 }

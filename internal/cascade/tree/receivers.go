@@ -215,6 +215,13 @@ func (r *Relay) Receive(now mono.Time, link hop.LinkID, data []byte) {
 	}
 }
 
+// ReceiveOwned is Receive for bytes that are the relay's to keep, so that a chunk is not copied again.
+func (r *Relay) ReceiveOwned(now mono.Time, link hop.LinkID, data []byte) {
+	if chunk, err := wire.ParseChunk(data); err != nil || !r.parents.Receive(now, link, chunk) {
+		r.Receive(now, link, data)
+	}
+}
+
 // Close implements Node.
 func (r *Relay) Close(now mono.Time) {
 	r.parents.Close(now)

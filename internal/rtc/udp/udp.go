@@ -76,6 +76,7 @@ func (s Stats) Add(t Stats) Stats {
 }
 
 // Socket belongs to one goroutine. Only Addr, Stats, Wake and WriteTo may be called from others.
+// One other may take over Read.
 type Socket struct {
 	sys  device
 	ring *xdp.Ring
