@@ -14,6 +14,8 @@ var (
 	tidewaterOff = tidewater.sized(1500, 0).withoutOffload()
 	cost         = runSpec{Scenario: "bench/cost"}
 	costOff      = cost.sized(300, 0).withoutOffload()
+	// So many that an edge saves what it can even on a ring.
+	busy = cost.sized(1200, 0)
 
 	mix       = runSpec{Scenario: "bench/mix"}
 	stream    = runSpec{Scenario: "one-stream", Viewers: 2500, Elastic: true}
@@ -135,7 +137,7 @@ var extras = []row{
 		read("", runSpec{Scenario: "bench/unsegmented", Elastic: true}, "gbit_per_core", Number),
 	}},
 	{name: "ring", about: "Processor time for a viewer of the mix in each second, by the stand-in for a zero-copy ring and by the stand-in card", cells: []cell{
-		costOf(cost.overRing()), costOf(cost.overCard()), read("ratio", cost.overRing(), "viewer_cost", Times).against(cost.overCard()),
+		costOf(busy.overRing()), costOf(busy.overCard()), read("ratio", busy.overRing(), "viewer_cost", Times).against(busy.overCard()),
 	}},
 	{name: "surge-ring", about: "One edge core in a surge, on the stand-in for a zero-copy ring", cells: carriedCells(survivor.sized(2500, 0).overRing(), 2500)},
 	{name: "surge-card-off", about: "The same on the stand-in card without offload", cells: carriedCells(survivor.sized(600, 0).overCard().withoutOffload(), 600)},

@@ -1,0 +1,1 @@
+# What a relay can receive
