@@ -104,3 +104,23 @@ for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
     assert.deepEqual(await call('fetched', '/streams/'), lists, 'a playing page asked for the list');
   });
 }
+
+test('a hidden player without audio hears of its stream\'s end after it has asked again', async (t) => {
+  const cluster = await Cluster.start(t, { flags: ['--no-migration'] });
+  const sender = await cluster.send([{ stream: 'game' }]);
+  const call = await openSite(t, 'chromium', cluster.door);
+  await join(call, ['game'], { token: cluster.token });
+  await call('restyle', 'display: none');
+  await paused(call);
+  const { edge } = await call('status');
+  await cluster.inflict(edge, 'killed');
+  await until('the new session', async () => (await call('status')).edge !== edge);
+  await sleep(3500); // for which a picture may stand before it counts as stalled
+  await paused(call);
+  assert.deepEqual((await call('status')).states, ['playing']);
+
+  const lists = await call('fetched', '/streams/');
+  await sender.stop();
+  await until('the page to hear of the end', async () => (await call('status')).states.join() === 'stalled');
+  assert.deepEqual(await call('fetched', '/streams/'), lists, 'it took a door to say so');
+});

@@ -169,6 +169,11 @@ export class Session {
     return this.lines.find((line) => line.name === name);
   }
 
+  /** Whether any of its tracks has had media. A browser shows the sender reports of no other, so a bulletin needs one. */
+  get readable() {
+    return this.lines.some((line) => line.cursor !== undefined || line.soundStamp !== undefined);
+  }
+
   /** Whether its edge stops the video that is paused. */
   get pauses() {
     return this.bulletin?.plain === false;

@@ -7,6 +7,8 @@
 
 // An edge treats a layer as a ceiling, and sends the best one below it that the link carries.
 export const LAYERS = { auto: 2, medium: 1, low: 0 };
+// A paused session that has had no audio for this long since its offer is given a frame, so that its reports can be read.
+const SILENT_MS = 1000;
 
 /** Decides what is wanted of each stream, and keeps a session in step with that. */
 export class Wishes {
@@ -39,9 +41,10 @@ export class Wishes {
       const { name, seen, voice, line } = picture;
       const commentary = !this.#lineup.shown.includes(name);
       const shown = adaptive && !commentary ? picture.exposure.read(now) : { seen: true, height: 0 };
-      const paused = !shown.seen && !timedData && picture.pausable;
+      const probes = session?.connection.alive && !session.readable && now - (session.line(name)?.askedAt ?? now) > SILENT_MS;
+      const paused = !shown.seen && !timedData && picture.pausable && !probes;
       return {
-        name, commentary, timedData, paused, muted: languages.mutes(name), layer: name === main ? LAYERS[quality] : 0, height: name === main ? shown.height : 0,
+        name, commentary, timedData, paused, muted: languages.mutes(name), layer: name === main && (shown.seen || !probes) ? LAYERS[quality] : 0, height: name === main ? shown.height : 0,
         after: this.#stage.resumePoint(picture), seen, playing: !!line && this.#stage.connected && !(paused && session?.pauses), heard: voice.heard, askedAt: now,
       };
     });
@@ -58,7 +61,8 @@ export class Wishes {
     if (this.#lineup.due(now)) this.#lineup.look(now, session.ticket).catch(() => {}); // there is always the next look
     if (stays) this.#stage.arrange(this.#lineup.names);
     const choices = this.choices(now);
-    for (const { name, paused } of choices) if (paused && session.pauses && this.#lineup.mayBeLive(name)) this.#stage.pictures.get(name)?.rest(now);
+    const resting = session.pauses && session.readable ? choices.filter(({ name, paused }) => paused && this.#lineup.mayBeLive(name)) : [];
+    for (const { name } of resting) this.#stage.pictures.get(name)?.rest(now);
     session.syncChoices(now, choices, stays);
   }
 }
