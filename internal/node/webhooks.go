@@ -15,7 +15,7 @@ import (
 	"spillway.example/spillway/internal/ops/webhook"
 )
 
-const webhooksFile, depositsFile = "webhooks.json", "webhook-deposits.log"
+const webhooksFile, depositsFile, panelFile = "webhooks.json", "webhook-deposits.log", "webhook-panel.json"
 
 func (p *plan) checkWebhook() error {
 	if receiver, err := url.Parse(p.Webhook); p.Webhook != "" && (err != nil || receiver.Scheme != "http" && receiver.Scheme != "https" || receiver.Host == "") {
@@ -44,7 +44,7 @@ func (n *Node) openWebhooks() error {
 	}
 	n.webhooks, err = webhook.New(webhook.Config{
 		Peers: n.peers(), Fleet: n.fleet, Deposits: deposits, URL: n.plan.Webhook, Ring: n.ring, StatePath: path, FormerPath: n.formerWebhooksPath(),
-		Senders: n.reportSenders, KnowsFleet: n.knowsEveryOrigin, Host: n.machine.Host, Log: n.log,
+		PanelPath: n.plan.statePath(panelFile), Senders: n.reportSenders, KnowsFleet: n.knowsEveryOrigin, Host: n.machine.Host, Log: n.log,
 	})
 	if err != nil {
 		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the other origins' webhooks", err)

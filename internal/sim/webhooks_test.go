@@ -29,7 +29,8 @@ func init() {
 	schedules["webhooks-outlast-their-origin"] = schedule{webhooksOutlastTheirOrigin, 4}
 	schedules["webhooks-beside-packagers"] = schedule{webhooksBesidePackagers, 8}
 	schedules["webhooks-without-the-only-voter"] = schedule{webhooksWithoutTheOnlyVoter, 4}
-	addKnownIssue("the-only-voter-restarts-in-a-split", theOnlyVoterRestartsInASplit, `cannot follow the event before it`)
+	schedules["the-only-voter-restarts-in-a-split"] = schedule{theOnlyVoterRestartsInASplit, 8}
+	schedules["the-only-voter-restarts-without-the-others"] = schedule{theOnlyVoterRestartsWithoutTheOthers, 8}
 }
 
 // receiver is an operator's back end.
@@ -234,7 +235,7 @@ func webhooksOfANewcomerToASplit(w *world) {
 	}
 }
 
-// theOnlyVoterRestartsInASplit has a start waiting on its disk, and takes itself for the whole fleet.
+// theOnlyVoterRestartsInASplit has a start waiting on its disk, and must not take itself for the whole fleet.
 func theOnlyVoterRestartsInASplit(w *world) {
 	r := w.receiveWebhooks(true)
 	w.startIdleWithOneVoter(1, 3)
@@ -246,6 +247,29 @@ func theOnlyVoterRestartsInASplit(w *world) {
 	w.kill(w.origins[1])()
 	time.Sleep(10 * time.Second)
 	w.expectAChain(r.events)
+}
+
+// theOnlyVoterRestartsWithoutTheOthers must not wait for an origin that it remembers. That has stopped, or most of the panel is still there.
+func theOnlyVoterRestartsWithoutTheOthers(w *world) {
+	r := w.receiveWebhooks(true)
+	w.startIdleWithOneVoter(1, 3)
+	restart := w.kill(w.origins[1])
+	if oneOf(w, true, false) {
+		for _, s := range w.servers() {
+			if s != w.origins[1] && s != w.edges[0] {
+				w.kill(s)
+			}
+		}
+	} else {
+		w.pause(w.origins[0])
+	}
+	restart()
+	time.Sleep(10 * time.Second)
+	w.publishThrough(w.origins[1])
+	time.Sleep(10 * time.Second)
+	if w.expectAChain(r.events); len(r.events) != 3 {
+		w.failf("the receiver has had %+v, and not a start, an end and a start", r.events)
+	}
 }
 
 // startIdleWithOneVoter starts two origins and one of some numbers of edges, and ends the stream. The voter is an index into the origins and then the edges.

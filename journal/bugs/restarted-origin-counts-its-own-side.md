@@ -1,6 +1,6 @@
 # An origin that restarted in a split took its side for most of the fleet
 
-State: partly fixed
+State: fixed
 
 Found by: a model tester, on real processes in network namespaces
 
@@ -24,4 +24,12 @@ That last seed was a race at the heal, when both sides had waited. One origin re
 
 **Cost.** If the only voter's machine is silent, events wait at an origin that restarts, and after an hour at all origins. Such a fleet could already confirm no end of a silent origin's stream. Nothing but `status` told of waiting events, so `SpillwayWebhooksWithheld` is new.
 
-**What remains.** An only voter that restarts takes itself for the whole fleet until another node calls it, and sends meanwhile. That was seen on real processes, and `TestKnownIssues/the-only-voter-restarts-in-a-split` is expected to fail. Keeping the panel on disk would cover it, and was not tried: an old disk has an old panel, and a directory that a smaller fleet reuses would hold its events back for good. Three voters avoid it.
+**The only voter itself.** One that restarted took itself for the whole fleet until another node called it, and sent meanwhile. An origin now keeps the stand-ins on its disk, with their gossip addresses. After a restart it goes by that panel for as long as it has an origin that the new process does not list.
+The two objections to a stored panel are met as follows.
+
+- A smaller fleet that reuses the directory is not held back for good. A node whose machine refuses the connection, or whose address another member has, is dropped at once. The whole record counts for 70 minutes after it was last written. By then the far side has forgotten the voter, and sends nothing.
+- An old disk is older than that, or has a panel of the last 70 minutes.
+
+`the-only-voter-restarts-in-a-split` was an expected failure, and now passes as it stood. `the-only-voter-restarts-without-the-others` shows that it does not wait for an origin that has stopped, nor for one that hangs beside most of the panel.
+
+**The limit.** With an empty disk no fix exists. The voter then has the same flags, the same disk and the same silence as the first node of a new fleet, which must send. The far side cannot give way either, since it cannot tell that restart from a voter that is dead, and must outlast a dead one.

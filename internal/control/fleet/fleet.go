@@ -126,7 +126,10 @@ func (f *Fleet) LostAt(name string) (at mono.Time, lost bool) {
 }
 
 // Addr returns the address at which others can join this node.
-func (f *Fleet) Addr() string { return f.roster.find(f.config.Self.Name).gossip }
+func (f *Fleet) Addr() string { return f.AddrOf(f.config.Self.Name) }
+
+// AddrOf returns a member's gossip address, or "" if this node has never met it.
+func (f *Fleet) AddrOf(name string) string { return f.roster.find(name).gossip }
 
 // Rekey takes up the secrets that are now in the ring.
 func (f *Fleet) Rekey() error {

@@ -59,6 +59,12 @@ func (f *Fleet) refuses(address string) bool {
 	return errors.Is(err, syscall.ECONNREFUSED)
 }
 
+// Vacated reports whether a node that had a gossip address, and is not listed, has stopped: a live member has the address, or its machine refuses it.
+// It waits for the machine's answer.
+func (f *Fleet) Vacated(address string) bool {
+	return slices.ContainsFunc(f.View().Alive, func(m Member) bool { return f.AddrOf(m.Name) == address }) || f.refuses(address)
+}
+
 // probeEvery paces the questions about one silent member.
 const probeEvery = time.Second
 

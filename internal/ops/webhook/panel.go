@@ -32,6 +32,9 @@ type Fleet interface {
 	HiddenOrigin() (name string, found bool)
 	// Stopped reports whether a member is known not to be running.
 	Stopped(name string) bool
+	// AddrOf returns a member's gossip address, and Vacated reports whether the node that had such an address has stopped.
+	AddrOf(name string) string
+	Vacated(address string) bool
 }
 
 // panel names the nodes that decide which side sends, in an order that is the same at every origin.
@@ -42,7 +45,7 @@ type panel []string
 // It leaves out those that take no side: the stopped, and those of a release that keeps no histories.
 // An origin that does not know of a stop only asks more of itself.
 func (s *Service) choosePanel() (seats panel) {
-	voters, view := s.config.Fleet.Voters(), s.config.Members()
+	voters := s.config.Fleet.Voters()
 	for _, voter := range voters {
 		if voter.Name == "" && !s.config.Fleet.GrantsNothing(voter) || voter.Name != "" && len(voters) >= fewestVoters {
 			seats = append(seats, voter.Name)
@@ -52,8 +55,18 @@ func (s *Service) choosePanel() (seats panel) {
 		if len(seats) > 0 || s.hasUnlistedOrigin() { // it may list only its own side of a split, which would then stand in for the whole
 			return panel{""}
 		}
-		seats = standIns(s.config.Peers)
+		for _, former := range s.formerSeats() {
+			seats = append(seats, former.Name)
+		}
+		if seats == nil {
+			seats = standIns(s.config.Peers)
+		}
 	}
+	return s.whoKeepHistories(seats)
+}
+
+func (s *Service) whoKeepHistories(seats panel) panel {
+	view := s.config.Members()
 	return seats.without(func(name string) bool {
 		member, met := view.Find(name)
 		return met && !member.KeepsHistories

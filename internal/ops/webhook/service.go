@@ -41,6 +41,7 @@ type Config struct {
 	Ring       *secret.Ring
 	StatePath  string // empty if it keeps nothing on disk
 	FormerPath string // where it kept its state before, or empty
+	PanelPath  string // where it keeps the members that stand in for too few voters, or empty
 	Senders    func() Report
 	KnowsFleet func() bool // whether the members include every origin that may be running
 	Host       host.Host
@@ -55,6 +56,7 @@ type Service struct {
 	file     statefile.File[[]History]
 	disk     statefile.Health
 	deposits *replica.Shared[Deposit]
+	former   formerPanel
 
 	// Only Run uses these.
 	followed  map[string]*uint64 // the origins with the same receiver that answered in the last round, and the version that each has been sent
@@ -99,10 +101,14 @@ func New(config Config) (*Service, error) {
 	s := &Service{config: config, client: newClient(config.Host), delivered: map[string]time.Time{}, deposited: map[string]uint64{}, roundAt: time.Now(), ranAt: time.Now()}
 	if config.URL != "" {
 		s.receiver, s.file = eventID(config.URL), statefile.File[[]History]{Path: config.StatePath, Version: fileVersion}
+		s.former.file = statefile.File[storedPanel]{Path: config.PanelPath, Version: 1}
 	}
 	kept, err := s.file.Load()
 	if err != nil {
 		return nil, err
+	}
+	if s.former.storedPanel, err = s.former.file.Load(); err != nil {
+		config.Log.Warn("the stored list of the fleet's first members is left out", "error", err)
 	}
 	s.tracker.adopt(time.Now(), kept)
 	if err := s.moveFormerFile(); err != nil {
@@ -128,6 +134,9 @@ func (s *Service) report(context.Context, struct{}) (Report, error) {
 
 // Run sends webhooks until the context ends.
 func (s *Service) Run(ctx context.Context) {
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() { s.keepPanel(ctx) })
 	go s.watchOwnSenders(ctx)
 	for range ticks(ctx, roundInterval) {
 		s.round(ctx)
@@ -149,7 +158,7 @@ func ticks(ctx context.Context, interval time.Duration) func(yield func() bool) 
 
 // round asks all origins for their senders, stores the events that follow, and sends those that are due.
 func (s *Service) round(ctx context.Context) {
-	found, origins, knowsFleet := survey{began: time.Now(), self: s.config.Name}, s.config.Running(fleet.Origin), s.config.KnowsFleet()
+	found, origins, knowsFleet := survey{began: time.Now(), self: s.config.Name}, s.config.Running(fleet.Origin), s.config.KnowsFleet() && s.formerSeats() == nil
 	found.reports = peers.Call(ctx, s.config.Peers, origins, reportCall, struct{}{})
 	rank, fellows, delivered := s.followOthers(ctx, found.reports)
 	silent := peers.Silent(origins, found.reports)
