@@ -106,6 +106,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Seats for offers that may never connect](seat-reservations.md)
 - [Stated capacity, front doors apart, join credits and a ledger](join-credits.md)
 - [A subset of the edges for each door](door-subsets.md)
+- [Loads as totals for each zone](zone-totals.md)
 - [An audience that waits for the start](waiting-pages.md)
 - [Calibrating an edge's path](calibration.md)
 - [Asking the network card for UDP segmentation](asking-the-card.md)

@@ -20,7 +20,7 @@ The figures are from the model in `internal/control/placement`: 20,000 viewers i
 
 I had expected a less even spread. It is more even, probably because a door hears from its few edges at first hand more often.
 
-Requests about a session still go from any door to the edge that has it. Loads still travel as a sample of edges, and not as totals for each zone.
+Requests about a session still go from any door to the edge that has it. Loads travel as a sample of edges, and as [totals for each zone](zone-totals.md).
 
 ## A cold start of 1,000 nodes
 

@@ -18,8 +18,9 @@ import (
 
 // Fleet is what an edge knows of the others.
 type Fleet struct {
-	Name, Zone string // its own
-	Edges      []outlier.Edge
+	Name, Zone string         // its own
+	Edges      []outlier.Edge // in a large fleet, only some
+	Totals     signal.Totals  // of all the others
 }
 
 // SetFleet gives the edge the latest loads. Nobody may change them afterwards.
@@ -118,7 +119,7 @@ func (e *Edge) reviewStanding(now mono.Time) {
 		s.mover.Rest(now)
 	}
 	if s.leaving = 0; !e.draining.Load() {
-		e.moveSome(now, s.mover.Step(now, self, movable, edges, e.manyStreams != nil && e.manyStreams()))
+		e.moveSome(now, s.mover.Step(now, self, movable, edges, s.fleet.Load().Totals, e.manyStreams != nil && e.manyStreams()))
 	}
 }
 

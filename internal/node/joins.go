@@ -62,38 +62,12 @@ func (n *Node) watchRoom() error {
 					view = latest
 					n.edge.SetReserve(view.Reserve(n.plan.Zone, n.plan.ReserveEdges))
 				}
-				n.edge.SetFleet(n.edgesFleet())
-				n.edge.SetRoomElsewhere(n.roomElsewhere())
-				n.edge.SetMoverRoomElsewhere(n.moverRoomElsewhere())
+				others := n.edgesFleet()
+				n.edge.SetFleet(others)
+				n.edge.SetRoomElsewhere(others.Totals.In(n.plan.Zone).ShareOfRoom())
+				n.edge.SetMoverRoomElsewhere(others.Totals.All().MoverRoom)
 			}
 		}
 	}()
 	return nil
-}
-
-// roomElsewhere returns this edge's share of the room that the other edges of the zone are known to have.
-// Each edge that is short counts on that room, and the viewers who found it taken would move for nothing.
-func (n *Node) roomElsewhere() int {
-	const uncertainPart = 6 // an edge's estimate of its seats swings by about a sixth, so one that is full often shows that much room
-	seats, sharers := 0, 1
-	for _, edge := range n.lowest().Edges() {
-		switch load := edge.Load; {
-		case edge.Name == n.plan.Name || edge.Zone != n.plan.Zone:
-		case load.Short:
-			sharers++
-		case load.HasRoom(false) && !load.Doubted:
-			seats += max(load.Seats-load.Seats/uncertainPart-load.Viewers, 0)
-		}
-	}
-	return (seats + sharers - 1) / sharers
-}
-
-// moverRoomElsewhere returns how many more moved viewers the other edges, of any zone, are known to have room for.
-func (n *Node) moverRoomElsewhere() (seats int) {
-	for _, edge := range n.lowest().Edges() {
-		if load := edge.Load; edge.Name != n.plan.Name && load.HasRoom(true) && !load.Doubted {
-			seats += load.Limit(true) - load.Viewers
-		}
-	}
-	return seats
 }

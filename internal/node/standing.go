@@ -10,7 +10,7 @@ import (
 
 // edgesFleet returns what the node's edge compares itself with.
 func (n *Node) edgesFleet() edge.Fleet {
-	fleet := edge.Fleet{Name: n.plan.Name, Zone: n.plan.Zone}
+	fleet := edge.Fleet{Name: n.plan.Name, Zone: n.plan.Zone, Totals: n.lowest().OtherEdges()}
 	for _, e := range n.lowest().Edges() {
 		fleet.Edges = append(fleet.Edges, outlier.Edge{Name: e.Name, Zone: e.Zone, Load: e.Load})
 	}

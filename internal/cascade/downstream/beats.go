@@ -166,8 +166,9 @@ func (d *Children) sendBeat(now mono.Time, c *child, common *commonBeat, round b
 		d.sendPulse(now, c, &beat, streams)
 		return
 	}
-	if c.active && round || c.beatDue {
-		beat.Loads = d.edges.ForChildren(now, c.zone)
+	// A child of two relays has the loads from its first. An origin may know of others than a relay that is cut off from it.
+	if (c.active && round || c.beatDue) && (!c.uncounted || d.self.Tier == topology.Origin) {
+		beat.Loads, beat.Totals = d.edges.ForChild(now, c.zone, c.tier)
 	}
 	// The first beat must have the served streams, or an edge would count as fed by an idle origin until it heard of them.
 	if c.active && !round && !c.beatDue || brief {

@@ -58,6 +58,7 @@ type child struct {
 	arbiter   bool
 	score     int  // as in wire.Report.Streams
 	active    bool // it asks to be fed
+	uncounted bool // as in wire.Report
 	drained   bool
 	deaf      bool // it no longer hears this node
 	scope     wire.Scope
@@ -189,6 +190,7 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 	}
 	c.beatDue = c.beatDue || c.deaf && !report.Deaf && !c.briefed
 	c.trunk, c.drained, c.deaf, c.score = report.Trunk, report.Drained, report.Deaf, report.Streams
+	c.uncounted = report.Uncounted
 	c.flow.sample(now, report, &d.port.Lateness)
 	d.reviewProtection(c, report)
 	d.takeDemand(now, c, report.Demand)
@@ -202,12 +204,13 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 	for i := range report.Heard {
 		d.feeds.Catalog.Hear(now, sentAt, &report.Heard[i])
 	}
-	d.owner.TakeReport(now, sentAt, topology.Peer{Name: c.name, Zone: c.zone, Tier: c.tier}, report)
+	from := topology.Peer{Name: c.name, Zone: c.zone, Tier: c.tier}
+	d.owner.TakeReport(now, sentAt, from, report)
 	for _, request := range report.KeyframeRequests {
 		d.port.Counters.KeyframeRequests++
 		d.feeds.TakeKeyframeRequest(now, request)
 	}
-	d.edges.Merge(sentAt, report.Loads, true)
+	d.edges.TakeReport(sentAt, from, report)
 }
 
 // takeRequest answers from the log. A request never goes further up: what is not here yet is being fetched anyway, and will be pushed.

@@ -1,5 +1,5 @@
 // Package loads spreads the edges' occupancy through the tree, so that every front door knows where there is room.
-// Each edge reports its own load, and each parent passes a bounded sample up and down.
+// Each edge reports its own load, and each parent passes a bounded sample up and down, with the totals of each zone.
 package loads
 
 import (
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/signal"
 )
@@ -18,9 +19,8 @@ const (
 	Life = 1500 * time.Millisecond
 	// maxEntries bounds the edges that a node knows of. The fullest are dropped.
 	maxEntries = 512
-	// A sample has the emptiest edges of the receiver's zone, the emptiest of all, and others in turn. The emptiest lead to the
-	// last free seats and to an edge that has just restarted. The others keep every front door from choosing the same few.
-	sampleInZone, sampleEmptiest, sampleSize = 6, 4, 24
+	// Many edges are lost at once if one in manyOneIn is.
+	manyOneIn = 8
 )
 
 // Edge is what was last heard of one edge.
@@ -38,25 +38,25 @@ type entry struct {
 	belowAt mono.Time // when a child last spoke of it
 }
 
-// audience is whom a sample is for: the parents, or the children in one zone.
-type audience struct {
-	up   bool
-	zone string
-}
-
 // Table is what one node knows of the edges.
 type Table struct {
+	self    topology.Peer
 	random  *rand.Rand
 	entries []*entry // emptiest first, as of the last round
 	byName  map[string]*entry
 	samples map[string][]wire.Load // this round's, by the receiver's zone
+	pools   map[string]*pool       // likewise
 	turns   map[audience]uint32    // the lot at which each one's next sample goes on
+	sums    sums
 	lapses  lapses
 }
 
 // NewTable returns an empty table.
-func NewTable(random *rand.Rand) *Table {
-	return &Table{random: random, byName: map[string]*entry{}, samples: map[string][]wire.Load{}, turns: map[audience]uint32{}}
+func NewTable(self topology.Peer, random *rand.Rand) *Table {
+	return &Table{
+		self: self, random: random, byName: map[string]*entry{}, samples: map[string][]wire.Load{}, turns: map[audience]uint32{}, pools: map[string]*pool{},
+		sums: sums{below: map[part]datedTotal{}, fedRelays: map[part]mono.Time{}, above: map[string]datedTotal{}, peaks: map[string]datedTotal{}},
+	}
 }
 
 // Merge takes loads that were sent at the given time.
@@ -93,7 +93,9 @@ func (t *Table) NextRound(now mono.Time) (vanished []Edge) {
 		return true
 	})
 	clear(t.samples)
-	return t.lapses.note(now, vanished, t.entries)
+	clear(t.pools)
+	t.sums.nextRound(now, t.self, t.Large())
+	return t.lapses.note(now, vanished, t.entries, &t.sums)
 }
 
 // fill is the share of an edge's seats that are taken. A closed or doubted edge counts as fuller than any other.
@@ -127,46 +129,6 @@ func (t *Table) Edges() []Edge {
 	return edges
 }
 
-// ForChildren returns this round's sample for the children in a zone.
-func (t *Table) ForChildren(now mono.Time, zone string) []wire.Load {
-	if t.samples[zone] == nil {
-		t.samples[zone] = t.sample(now, audience{zone: zone}, t.entries)
-	}
-	return t.samples[zone]
-}
-
-// ForParents returns the next sample of the edges below a relay in the given zone.
-func (t *Table) ForParents(now mono.Time, zone string) []wire.Load {
-	below := slices.DeleteFunc(slices.Clone(t.entries), func(e *entry) bool { return now.Sub(e.belowAt) > Life })
-	return t.sample(now, audience{up: true, zone: zone}, below)
-}
-
-// sample picks from entries, which are in order.
-func (t *Table) sample(now mono.Time, to audience, entries []*entry) []wire.Load {
-	var picked, others []*entry
-	inZone := 0
-	for i, e := range entries {
-		if e.Zone == to.zone {
-			inZone++
-		}
-		if i < sampleEmptiest || e.Zone == to.zone && inZone <= sampleInZone {
-			picked = append(picked, e)
-		} else {
-			others = append(others, e)
-		}
-	}
-	if room := sampleSize - len(picked); len(others) > room {
-		turn := t.turns[to]
-		slices.SortFunc(others, func(a, b *entry) int { return cmp.Compare(a.lot-turn, b.lot-turn) })
-		t.turns[to], others = others[room].lot, others[:room]
-	}
-	sample := make([]wire.Load, 0, sampleSize)
-	for _, e := range append(picked, others...) {
-		sample = append(sample, wire.Load{Name: e.Name, Zone: e.Zone, Load: e.Load, Parted: e.parted, Age: now.Sub(e.At)})
-	}
-	return sample
-}
-
 // lapses is a run of loads that have grown too old.
 type lapses struct {
 	since, last mono.Time
@@ -175,9 +137,9 @@ type lapses struct {
 }
 
 // note takes a round's lapsed loads, and returns the edges that have fallen silent. In a fleet that is larger than a sample, an
-// edge may only have missed its turn. It then counts if it is the last of its zone, or if many lapse after a calm.
-func (l *lapses) note(now mono.Time, lapsed []Edge, left []*entry) (vanished []Edge) {
-	const manyOneIn = 8
+// edge may only have missed its turn. It then counts if it is the last of its zone, if that zone's total has just
+// fallen, or if many lapse after a calm.
+func (l *lapses) note(now mono.Time, lapsed []Edge, left []*entry, totals *sums) (vanished []Edge) {
 	if len(lapsed) == 0 {
 		return nil
 	}
@@ -193,6 +155,6 @@ func (l *lapses) note(now mono.Time, lapsed []Edge, left []*entry) (vanished []E
 		}
 	}
 	return slices.DeleteFunc(lapsed, func(gone Edge) bool {
-		return slices.ContainsFunc(left, func(e *entry) bool { return e.Zone == gone.Zone })
+		return !totals.shrunk(gone.Zone) && slices.ContainsFunc(left, func(e *entry) bool { return e.Zone == gone.Zone })
 	})
 }

@@ -20,14 +20,15 @@ import (
 // receiver is what relays and edges share: they feed from parents.
 type receiver struct {
 	core
-	parents *upstream.Parents
-	monitor *health.Monitor
-	arbiter *election.Arbiter
-	loadsUp []wire.Load   // for this round's reports
-	common  *commonReport // nil until the first report of a tick needs it
-	role    role
-	needs   wire.Scope // as the role last said
-	reviews hop.Pacer
+	parents  *upstream.Parents
+	monitor  *health.Monitor
+	arbiter  *election.Arbiter
+	loadsUp  []wire.Load   // for this round's reports
+	totalsUp signal.Totals // likewise
+	common   *commonReport // nil until the first report of a tick needs it
+	role     role
+	needs    wire.Scope // as the role last said
+	reviews  hop.Pacer
 }
 
 // commonReport is what the reports that leave together share.
@@ -137,7 +138,7 @@ func (r *receiver) TakeBeat(now, sentAt mono.Time, from topology.Peer, beat *wir
 		r.arbiter.TakeClaim(now, claim)
 	}
 	r.served.Merge(sentAt, beat.Served)
-	r.edges.Merge(sentAt, beat.Loads, false)
+	r.edges.TakeBeat(sentAt, beat)
 }
 
 func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.Report) {
@@ -149,7 +150,9 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 	}
 	if !report.Brief {
 		report.Loads, report.Served = r.loadsUp, r.monitor.ServedFor(now, to, report.Streams, report.OwnOnly)
+		report.Totals = r.totalsUp
 	}
+	report.Uncounted = report.Active && r.edges.Large() && r.parents.RanksBelow(to)
 	if report.Drained = r.standing.Drained; report.Drained {
 		return // what reaches a drained node reaches no viewer
 	}
@@ -193,7 +196,7 @@ func (r *Relay) Tick(now mono.Time) (next mono.Time) {
 	if round {
 		r.edges.NextRound(now)
 		r.feeds.Directory.Tidy(now, r.children.Acknowledged())
-		r.loadsUp = r.edges.ForParents(now, r.self.Zone)
+		r.loadsUp, r.totalsUp = r.edges.ForParents(now)
 		r.children.ReviewUplink(now, r.Ready(now))
 	}
 	r.tickParents(now, beat, round)

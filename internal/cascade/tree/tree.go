@@ -21,6 +21,7 @@ import (
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/protocol"
+	"spillway.example/spillway/internal/control/signal"
 )
 
 // Config describes a node.
@@ -71,6 +72,8 @@ type Node interface {
 	Ready(now mono.Time) bool
 	// Edges returns the edges lately heard of, as loads.Table.Edges does.
 	Edges() []loads.Edge
+	// OtherEdges returns the totals of each zone, without the node itself.
+	OtherEdges() signal.Totals
 	// Streams lists the live publications that the node carries.
 	Streams() []feed.Stats
 	// Census returns what front doors need to know of the audiences, or nil unless the fleet is selective.
@@ -125,13 +128,14 @@ func newCore(config Config, sink feed.Sink) core {
 	feeds.SetDemand(0, config.AlwaysSelective, wire.AllChunks)
 	return core{
 		selectivity: selectivity{always: config.AlwaysSelective}, audiences: newAudiences(),
-		self: config.Self, feeds: feeds, served: health.NewServed(feeds.Catalog), edges: loads.NewTable(config.Random),
+		self: config.Self, feeds: feeds, served: health.NewServed(feeds.Catalog), edges: loads.NewTable(config.Self, config.Random),
 		decoder: wire.Decoder{Protocol: config.Protocol}, port: &hop.Port{Network: config.Network, Encoder: wire.Encoder{Protocol: config.Protocol}},
 	}
 }
 
 func (c *core) SetStanding(standing topology.Standing) { c.standing = standing }
 func (c *core) Edges() []loads.Edge                    { return c.edges.Edges() }
+func (c *core) OtherEdges() signal.Totals              { return c.edges.Others() }
 func (c *core) Streams() []feed.Stats                  { return c.feeds.Stats() }
 
 // NoteStep implements Node.

@@ -112,5 +112,8 @@ func (u *Parents) trails(now mono.Time, primary, standby *Link) (trails, behind 
 	return trails, lacks(leadLimit+primary.window.leastRTT, func(f *feed.Feed) feed.Holding { return feed.Holding{End: f.Next()} })
 }
 
+// RanksBelow reports whether the node has chosen another parent than this to feed it.
+func (u *Parents) RanksBelow(p *Parent) bool { return u.choice.primary != nil && p != u.choice.primary }
+
 // Helps reports whether a parent feeds the node only beside another.
 func (u *Parents) Helps(p *Parent) bool { return p == u.help.from }

@@ -6,6 +6,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/framing"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 )
 
@@ -73,7 +74,8 @@ type Beat struct {
 	Served       []Served
 	Reached      []Reached // only from a relay
 	Loads        []Load
-	Past         []Heard // some of the streams that match the child's Patterns, and have had no frames for a while
+	Totals       signal.Totals // of the whole fleet, if that is large
+	Past         []Heard       // some of the streams that match the child's Patterns, and have had no frames for a while
 }
 
 func (*Beat) tag() byte { return tagBeat }
@@ -97,6 +99,7 @@ func (b *Beat) write(w *framing.Writer) {
 	framing.WriteItems(w, tagWant, b.Asks, codeStream)
 	framing.WriteItems(w, tagAudience, b.Audiences, codeAudience)
 	framing.WriteItems(w, tagClaim, b.Claims, (*Claim).code)
+	framing.WriteItems(w, tagTotal, b.Totals, codeTotal)
 	framing.WriteItems(w, tagLoad, b.Loads, (*Load).code)
 	framing.WriteItems(w, tagHeard, b.Past, (*Heard).code)
 }
@@ -119,6 +122,8 @@ func (b *Beat) read(c *framing.Coder, tag byte) {
 		framing.ReadItem(c, &b.Offers, (*Offer).code)
 	case tagLoad:
 		framing.ReadItem(c, &b.Loads, (*Load).code)
+	case tagTotal:
+		framing.ReadItem(c, (*[]signal.Total)(&b.Totals), codeTotal)
 	case tagHeard:
 		framing.ReadItem(c, &b.Past, (*Heard).code)
 	default:
@@ -141,6 +146,7 @@ type Report struct {
 	Arbiter   bool          // it is one of the trunks that always follow every stream
 	Selective bool          // as in Beat, so OnAir leaves out most streams
 	Dropping  bool          // it has just stood still or its own socket has overflowed, so its counts say nothing of the link
+	Uncounted bool          // in a large fleet, another parent feeds it too, and counts its load
 	Received  int64         // chunks that have come on this link so far
 	Lost      int64         // those that a beat has counted, and that have not
 	Streams   int           // its score: higher the more streams reach viewers through it, and zero if none do
@@ -152,6 +158,7 @@ type Report struct {
 	Heard            []Heard
 	OnAir            []OnAir // only to an origin
 	Loads            []Load
+	Totals           signal.Totals // of the edges below a relay, in a large fleet
 }
 
 func (*Report) tag() byte { return tagReport }
@@ -159,7 +166,7 @@ func (*Report) tag() byte { return tagReport }
 func (r *Report) code(c *framing.Coder) {
 	framing.Number(c, &r.Clock)
 	c.Age(&r.RTT)
-	c.Flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk, &r.Drained, &r.Arbiter, &r.Selective, &r.Dropping)
+	c.Flags(&r.Active, &r.Deaf, &r.Fed, &r.Trunk, &r.Drained, &r.Arbiter, &r.Selective, &r.Dropping, &r.Uncounted)
 	framing.Number(c, &r.Received)
 	framing.Number(c, &r.Lost)
 	framing.Number(c, &r.Streams)
@@ -177,6 +184,7 @@ func (r *Report) write(w *framing.Writer) {
 	framing.WriteItems(w, tagOnAir, r.OnAir, (*OnAir).code)
 	framing.WriteItems(w, tagServed, r.Served, (*Served).code)
 	framing.WriteItems(w, tagHeard, r.Heard, (*Heard).code)
+	framing.WriteItems(w, tagTotal, r.Totals, codeTotal)
 	framing.WriteItems(w, tagLoad, r.Loads, (*Load).code)
 }
 
@@ -198,6 +206,8 @@ func (r *Report) read(c *framing.Coder, tag byte) {
 		framing.ReadItem(c, &r.Heard, (*Heard).code)
 	case tagLoad:
 		framing.ReadItem(c, &r.Loads, (*Load).code)
+	case tagTotal:
+		framing.ReadItem(c, (*[]signal.Total)(&r.Totals), codeTotal)
 	default:
 		c.SkipItem()
 	}

@@ -51,6 +51,7 @@ const (
 	tagResume
 	tagPattern
 	tagHighKeyframeRequest
+	tagTotal
 )
 
 var (

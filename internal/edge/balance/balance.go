@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/outlier"
 )
 
@@ -35,14 +36,14 @@ func (m *Mover) Rest(now mono.Time) { m.restUntil = now.Add(span) }
 
 // Step takes the number of viewers who could move, by their home zone, and returns how many of each should now.
 // Those whose home is the edge's own zone move to even the load out, unless the fleet packs audiences onto few edges.
-func (m *Mover) Step(now mono.Time, self outlier.Edge, movable map[string]int, edges []outlier.Edge, packs bool) (moves map[string]int) {
+func (m *Mover) Step(now mono.Time, self outlier.Edge, movable map[string]int, edges []outlier.Edge, others signal.Totals, packs bool) (moves map[string]int) {
 	elapsed := min(now.Sub(m.steppedAt), span).Seconds() / span.Seconds()
 	earned := map[string]float64{}
 	moves = map[string]int{}
 	for home, count := range movable {
 		var perSpan float64
 		if home != self.Zone {
-			perSpan = homeward(home, edges)
+			perSpan = homeward(home, others)
 		} else if !packs {
 			perSpan = m.surplus(self, edges)
 		}
@@ -56,16 +57,9 @@ func (m *Mover) Step(now mono.Time, self outlier.Edge, movable map[string]int, e
 }
 
 // homeward returns one edge's part of what a zone welcomes. Any edge of another zone may have some of its viewers.
-func homeward(home string, edges []outlier.Edge) float64 {
-	welcomed, abroad := 0, 0
-	for _, e := range edges {
-		if e.Zone != home && e.Viewers > 0 {
-			abroad++
-		} else if e.Zone == home && e.Health.Settled {
-			welcomed += e.Health.Welcomes
-		}
-	}
-	return float64(welcomed) / float64(max(abroad, 1))
+func homeward(home string, others signal.Totals) float64 {
+	atHome := others.In(home)
+	return float64(atHome.Welcomes) / float64(1+others.All().Occupied-atHome.Occupied)
 }
 
 // surplus returns the edge's part of what those of its zone welcome that are below their shares.

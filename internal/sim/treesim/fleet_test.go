@@ -69,11 +69,59 @@ func (w *world) traffic() map[*host]int64 {
 	return bytes
 }
 
+// reportBusyEdges gives every edge the load and health of one in a large event.
+func (w *world) reportBusyEdges() {
+	for _, edge := range w.edges {
+		viewers := 8500 + w.random.IntN(1000)
+		health := signal.Health{Watching: viewers - 100, Troubled: 80, Size: 16_000, Welcomes: 312, Settled: true}
+		edge.load = signal.Load{Seats: 15_000, Viewers: viewers, Health: health}
+	}
+}
+
+// requireTotals requires every node to know the totals of each zone exactly. They are briefly off by each edge that changes its relay.
+func (w *world) requireTotals() {
+	deadline := w.now.Add(3 * time.Second)
+	for _, h := range w.hosts {
+		var want signal.Totals
+		for _, edge := range w.edges {
+			if edge != h && edge.running() {
+				want.Add(signal.TotalOf(edge.Zone, edge.load))
+			}
+		}
+		for _, zone := range want {
+			for h.running() && h.node.OtherEdges().In(zone.Zone) != zone {
+				w.require(w.now < deadline, "%s has the totals %+v, and not %+v", h.Name, h.node.OtherEdges(), zone)
+				w.run(100 * time.Millisecond)
+			}
+		}
+	}
+}
+
+func TestEveryNodeKnowsTheTotalsOfEachZone(t *testing.T) {
+	for _, s := range []shape{{2, 2, 12, 2}, {2, 0, 30, 1}, {2, 9, 150, 3}} {
+		t.Run(fmt.Sprint(s), func(t *testing.T) {
+			eachSeed(t, 1, func(w *world) {
+				w.delay = zoned
+				w.build(s)
+				w.reportBusyEdges()
+				w.run(3 * time.Second)
+				w.requireTotals()
+				pick(w, w.edges).kill()
+				pick(w, slices.Concat(w.origins, w.relays)).kill()
+				w.reportBusyEdges()
+				w.run(3 * time.Second)
+				w.requireTotals()
+			})
+		})
+	}
+}
+
 func TestLargeTree(t *testing.T) {
 	testkit.Slow(t)
 	eachSeed(t, 1, func(w *world) {
 		w.delay = zoned
 		w.build(shape{origins: 2, relays: 12, edges: 986, zones: 3})
+		w.reportBusyEdges()
 		e := thin
 		e.layers = 1
 		w.addSender(e)
@@ -120,9 +168,15 @@ func TestFullParentSendsChildrenDownTheList(t *testing.T) {
 // Each door takes the emptiest of four edges from its sample, and learns nothing from their answers.
 func TestSurgeFillsEdgesEvenly(t *testing.T) {
 	testkit.Slow(t)
+	t.Run("80", func(t *testing.T) { surgeFillsEdgesEvenly(t, 80, 115) })
+	t.Run("300", func(t *testing.T) { surgeFillsEdgesEvenly(t, 300, 140) }) // each door knows only some of these
+}
+
+func surgeFillsEdgesEvenly(t *testing.T, edges, mostPercent int) {
 	eachSeed(t, 2, func(w *world) {
-		const viewers, surge = 60_000, 10 * time.Second
-		w.build(shape{origins: 2, relays: 4, edges: 80})
+		const surge = 10 * time.Second
+		viewers := 750 * edges
+		w.build(shape{origins: 2, relays: 4, edges: edges})
 		for _, edge := range w.edges {
 			edge.load = signal.Load{Seats: 5000}
 		}
@@ -137,11 +191,11 @@ func TestSurgeFillsEdgesEvenly(t *testing.T) {
 				}
 				w.hostByName[sample[best].Name].load.Viewers++
 			}
-			w.run(surge / (viewers / 10))
+			w.run(surge / time.Duration(viewers/10))
 		}
 		busiest := slices.MaxFunc(w.edges, func(a, b *host) int { return a.load.Viewers - b.load.Viewers }).load.Viewers
 		w.log("surge").Info("done", "doors", len(doors), "busiest", busiest)
-		w.require(busiest < viewers/len(w.edges)*115/100, "the busiest edge has %d viewers", busiest)
+		w.require(busiest < viewers/len(w.edges)*mostPercent/100, "the busiest edge has %d viewers", busiest)
 	})
 }
 
