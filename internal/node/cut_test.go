@@ -122,7 +122,7 @@ func TestAnEdgeThatGetsSomeOfAViewersStreamsIsBetterThanNone(t *testing.T) {
 			}
 			ticket = r.header.Get("Spillway-Ticket")
 			c.expect(c.do(http.MethodDelete, cut.self.URL+r.header.Get("Location"), ""), http.StatusOK, "")
-			c.eventually("the seat is known to be free", func() bool { return whole.edge.Load().Viewers == 0 && cut.moverRoomElsewhere() > 0 })
+			c.eventually("the seat is known to be free", func() bool { return whole.edge.Load().Viewers == 0 && cut.edgesFleet().Totals.All().MoverRoom > 0 })
 		}
 		for range 3 {
 			c.watch(cut, both)

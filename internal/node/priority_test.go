@@ -83,7 +83,7 @@ func TestADoorWhoseOwnQueueIsFullDoesNotCallTheFleetFull(t *testing.T) {
 		busy, idle := c.add("busy", "origin,edge"), c.add("idle", "edge")
 		c.publish(busy, "game", 0)
 		c.watch(idle, "/whep/cup/game?edge=idle")
-		c.eventually("the busy door knows of the room", func() bool { return busy.roomElsewhere() > 0 })
+		c.eventually("the busy door knows of the room", func() bool { return busy.edgesFleet().Totals.In(busy.plan.Zone).ShareOfRoom() > 0 })
 		c.fillJoinQueue(busy)
 		for range 10 {
 			c.eventually("its queue is full", func() bool { return busy.joins.Credits.Grant(mono.Now()).Scarce })
