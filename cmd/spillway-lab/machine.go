@@ -86,3 +86,18 @@ func (c *speedCommand) Run(ctx context.Context) error {
 	}
 	return err
 }
+
+type fitCommand struct{}
+
+func (fitCommand) Run(ctx context.Context) error {
+	stolen, err := run.Stolen(ctx)
+	if err != nil {
+		return err
+	}
+	if stolen > run.MostStolen {
+		fmt.Printf("unfit: %.1f%% stolen\n", 100*stolen)
+		return exitStatus(1)
+	}
+	fmt.Printf("fit: %.1f%% stolen\n", 100*stolen)
+	return nil
+}

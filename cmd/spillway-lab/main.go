@@ -25,6 +25,7 @@ type commands struct {
 	Together    togetherCommand `cmd:"" help:"Play a scenario on a list of machines. Run it on each: they start when all are ready, and the first gives the verdict."`
 	Machine     machineCommand  `cmd:"" help:"Play all that a list of machines puts on this one. Run it on each, and then check."`
 	Speed       speedCommand    `cmd:"" help:"Measure this machine for a list of machines, in 20 seconds."`
+	Fit         fitCommand      `cmd:"" help:"Say in 10 seconds whether this machine's host leaves it enough processor time for a run."`
 	Nodes       nodesCommand    `cmd:"" help:"Run this machine's part of a scenario's fleet, and the faults on it."`
 	Senders     sendersCommand  `cmd:"" help:"Play a scenario's senders against any WHIP server."`
 	Send        sendCommand     `cmd:"" help:"Play senders that are described on the command line, without a scenario."`

@@ -92,12 +92,6 @@ func (l *load) sample(now record.Millis) {
 	if err != nil {
 		return
 	}
-	growth := func(from, to map[int]time.Duration, cores []int) (sum int64) {
-		for _, core := range cores {
-			sum += (to[core] - from[core]).Milliseconds()
-		}
-		return sum
-	}
 	if a, second := &l.account, now-record.Second; l.last.busy != nil {
 		a.Busy.Add(second, growth(l.last.busy, next.busy, l.cores))
 		a.EdgeBusy.Add(second, growth(l.last.busy, next.busy, l.edgeCores))

@@ -28,9 +28,13 @@ func (s *Scenario) VisitsOn(machine *Machine) []Visit {
 			visit.Edge = edges[visit.ID%len(edges)]
 			home = cmp.Or(safe.at(evenly(turn, math.SqrtE)), home)
 		}
-		if home == machine {
-			mine = append(mine, visit)
+		if home != machine {
+			continue
 		}
+		if own := home.EdgeNames(); s.Layout.Beside && visit.Edge == "" && len(own) > 0 {
+			visit.Edge = own[len(mine)%len(own)]
+		}
+		mine = append(mine, visit)
 	}
 	return mine
 }

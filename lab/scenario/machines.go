@@ -39,6 +39,8 @@ type Layout struct {
 	Confined bool `yaml:"confined"`
 	// Visitors is the share of a failing edge's viewers who sit on other machines, and ask for that edge by name.
 	Visitors link.Share `yaml:"visitors"`
+	// Beside makes the other viewers ask by name for an edge on their own machine, so that a zone can span many machines with slow links.
+	Beside bool `yaml:"beside"`
 }
 
 // Reach returns, for each node whose door keeps viewers in its zone, the edges of that zone.

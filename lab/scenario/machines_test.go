@@ -136,6 +136,23 @@ func TestVisitorsOfAFailingEdgeSitOnOtherMachines(t *testing.T) {
 	}
 }
 
+func TestViewersBesideAnEdgeAskForItAndWitnessesAvoidTheLostZone(t *testing.T) {
+	overrides := listed(t, slices.Repeat([]string{"edges: 2, doors: 1"}, 6)...)
+	overrides.Viewers = new(6000)
+	s := load(t, "scale/zone", overrides)
+	for i := range s.Machines {
+		m, asked := &s.Machines[i], map[string]int{}
+		for _, v := range s.VisitsOn(m) {
+			if asked[v.Edge]++; v.Group.Witness && m.Zone == "a" {
+				t.Fatalf("%s, whose zone is lost, has a witness", m.Host)
+			}
+		}
+		if own := m.EdgeNames(); m.Edges > 0 && (len(asked) != 2 || asked[own[0]] < 480 || asked[own[1]] < 480) {
+			t.Errorf("the viewers of %s, which has %v, ask for %v", m.Host, own, asked)
+		}
+	}
+}
+
 func TestAFleetsOwnNamesAreTargets(t *testing.T) {
 	const text = "duration: 30s\nviewers: 10\nfleet: {names: {edges: [fra.1, ams_2], relays: [edge-1]}}\nfaults:\n  - {at: 5s, do: kill, target: "
 	for target, want := range map[string]record.Effect{`"fra.1, ams_2"`: record.EdgeDead, "edge-1": record.RelayDead, "origin-1": record.OriginDead} {

@@ -1,0 +1,26 @@
+# The event, the breadth test and a lost zone, on many machines
+
+[The last runs at this size](four-hundred-thousand.md) were of da37bc4a. Since then the edge's sender, the backups, the doors' subsets and the choice of relays have all changed.
+
+## The questions
+
+1. Do 500,000 viewers in three zones keep every promise when the zone of the active origin falls silent, and when it wakes? 167,000 sessions then move at once, over real delays,
+   and nine arbiters decide the pacts of 80 edges. One machine holds about 20,000 thin viewers and a dozen edges. It cannot show that rush, or doors that each know only some of the edges.
+2. Does `scale/breadth` pass with 400,000, now that backups come in fixed pairs? It broke promises 13 times, each at one viewer in 30,000, so a smaller run proves nothing.
+3. Does `scale/event` pass with 400,000, now that an edge asks its standby relay early?
+
+Each is rehearsed in namespaces on one machine. A pilot on about twenty machines then checks the build and the commands, and measures what a machine carries, so that the large runs have the fewest machines that will do.
+
+## The rule on stolen time, fixed before any run
+
+`spillway-lab fit` keeps all of a machine's cores busy for 10 s. A machine whose host takes over 5% of that time gets no part in the run, and a spare takes its place.
+The test comes before each run. Every machine that it leaves out is listed below, and no machine is left out of a run's results.
+The earlier runs gave the figure: the two guests that voided runs had lost 8% and 29% beforehand, and no other guest's lag was over the limit.
+
+The lab's viewers already take their packets' arrival times from the kernel. The limit of 300 ms on the lab's own lag stays, since a late viewer also sends its feedback late.
+
+## The layout of `scale/zone`
+
+A guest passes about 90,000 packets a second, and a thin viewer makes 21. If doors seated viewers anywhere in their zone, 250 guests would each pass 84,000 before any fault.
+So each viewer asks by name for the edge on its own machine (`layout: {beside: true}`), and only failovers and moves cross the network. That leaves the doors' own placement out of the test, apart from those who ask again.
+The zone's processes are stopped and not killed, so that no closed port tells anybody, and they wake with their old state.
