@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -108,4 +110,16 @@ func readCounters(device string) (counters, error) {
 		c.memoryTotal, c.memoryUsed = int64(*total), int64(*total-*free)
 	}
 	return c, nil
+}
+
+// startIdle starts a command that has one core whenever nothing else wants it, and dies with the lab.
+func startIdle(command *exec.Cmd, core int) error {
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := command.Start(); err != nil {
+		return err
+	}
+	var set unix.CPUSet
+	set.Set(core)
+	pid := command.Process.Pid
+	return errors.Join(unix.SchedSetaffinity(pid, &set), unix.SchedSetAttr(pid, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0))
 }

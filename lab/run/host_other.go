@@ -4,6 +4,7 @@ package run
 
 import (
 	"errors"
+	"os/exec"
 	"time"
 )
 
@@ -18,3 +19,5 @@ func allowedCores(int) ([]int, error) { return nil, errNeedsLinux }
 func confineSelf([]int) error { return errNeedsLinux }
 
 func readCounters(string) (counters, error) { return counters{}, errNeedsLinux }
+
+func startIdle(*exec.Cmd, int) error { return errNeedsLinux }

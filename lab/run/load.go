@@ -33,6 +33,7 @@ type load struct {
 	account          record.Machine
 	device           string
 	cores, edgeCores []int
+	spinners         spinners
 	last             counters
 	backlogDropped   int64 // in the run
 }
@@ -92,6 +93,7 @@ func (l *load) sample(now record.Millis) {
 	if err != nil {
 		return
 	}
+	l.spinners.discount(next.busy)
 	if a, second := &l.account, now-record.Second; l.last.busy != nil {
 		a.Busy.Add(second, growth(l.last.busy, next.busy, l.cores))
 		a.EdgeBusy.Add(second, growth(l.last.busy, next.busy, l.edgeCores))

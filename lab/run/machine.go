@@ -35,6 +35,7 @@ type Machine struct {
 	Nice int `placeholder:"N" help:"Run the nodes this much nicer than the lab, from 0 to 19."`
 
 	collected bool // the first machine collects all files, so their shares need not be equal
+	spinners  spinners
 }
 
 // Validate reports a room that could hold no record, or a niceness out of range.
@@ -97,7 +98,7 @@ func onMachine(ctx, ready context.Context, s *scenario.Scenario, self Machine, l
 		return nil, err
 	}
 	defer fleet.close()
-	load.edgeCores = fleet.edgeCores
+	load.edgeCores, load.spinners = fleet.edgeCores, self.spinners
 	var heap *audience.Heap
 	if m.HasAudience() {
 		heap = audience.PrepareHeap(min(len(visits()), s.Viewers), false, s.Duration)

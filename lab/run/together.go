@@ -38,6 +38,9 @@ type Meeting struct {
 	MeetingPort  uint16        `default:"8070" help:"The TCP port at which the first machine hears from the others."`
 	Patience     time.Duration `default:"3m" help:"How long a machine waits for the others to begin, and then to be ready."`
 	MeasureSpeed bool          `help:"First measure each machine that has viewers, in 20 seconds, and size its shard by that."`
+	// Awake cut the time that a busy host stole from up to 15% to under 1%, since a halted core of a guest waits for the host whenever
+	// it wakes. It is off because it keeps every core busy. Set it on virtual machines (journal/half-a-million.md).
+	Awake bool `help:"Keep this machine's cores from halting, with work of the lowest priority."`
 	// EarliestStart delays the start, so that faults from outside can be planned beforehand.
 	EarliestStart time.Time `kong:"-"`
 }
@@ -54,6 +57,13 @@ func Together(ctx context.Context, s *scenario.Scenario, self Machine, how Meeti
 	}
 	if err := errors.Join(os.MkdirAll(dir, 0o755), os.MkdirAll(local.Logs, 0o755)); err != nil {
 		return nil, err
+	}
+	if how.Awake {
+		running, stop := context.WithCancel(ctx)
+		defer stop()
+		if self.spinners, err = keepAwake(running); err != nil {
+			return nil, err
+		}
 	}
 	self.collected = true
 	first, port := s.Machines[0].Host, strconv.Itoa(int(how.MeetingPort))
