@@ -24,3 +24,18 @@ The lab's viewers already take their packets' arrival times from the kernel. The
 A guest passes about 90,000 packets a second, and a thin viewer makes 21. If doors seated viewers anywhere in their zone, 250 guests would each pass 84,000 before any fault.
 So each viewer asks by name for the edge on its own machine (`layout: {beside: true}`), and only failovers and moves cross the network. That leaves the doors' own placement out of the test, apart from those who ask again.
 The zone's processes are stopped and not killed, so that no closed port tells anybody, and they wake with their old state.
+
+## The pilots
+
+The guests were Zen 3, on hosts that were far busier than before.
+
+| Pilot | Build | Verdict |
+|---|---|---|
+| `zone`, 37,500 viewers on 18 edges of 4 cores; round trips of 60, 90 and 40 ms | 441912ee | Void. Hosts stole up to 2.4 of a guest's 4 cores throughout, although `fit` had found under 3% on those guests |
+| The same with `--awake` | 441912ee | **Passed**, with 99.86% clean. The gap at the zone's loss was 2.6 s at p99 and 3.2 s at most |
+| `event`, 8,080 viewers on 4 machines, with `--awake` | 441912ee | Void: one host stole 1.6 of 8 cores, and 4.3 at worst. `fit` had found 2.5% |
+
+The pilots had no spares, so each included a guest that `fit` would have left out.
+
+**Most stolen time was the wait of a halted core for its host.** That is why a guest that only spins sees none. On twelve guests, `spillway-lab speed` lost 0.2 to 12.3 core-seconds of about 80,
+and 0.1 to 0.4 with a process of the lowest priority spinning on each core. `--awake` does that. It also explains speeds of 31 and 33 on guests whose speed is 12: the time stolen in the idle seconds was taken off the busy ones.
