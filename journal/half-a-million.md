@@ -39,3 +39,9 @@ The pilots had no spares, so each included a guest that `fit` would have left ou
 
 **Most stolen time was the wait of a halted core for its host.** That is why a guest that only spins sees none. On twelve guests, `spillway-lab speed` lost 0.2 to 12.3 core-seconds of about 80,
 and 0.1 to 0.4 with a process of the lowest priority spinning on each core. `--awake` does that. It also explains speeds of 31 and 33 on guests whose speed is 12: the time stolen in the idle seconds was taken off the busy ones.
+
+## The large runs
+
+| Run | Build | Left out by `fit` | Verdict | Core-hours |
+|---|---|---|---|---|
+| `zone`, 500,000 | 441912ee | 13 of 255: 5.1, 5.3, 5.4, 5.5, 6.2, 6.7, 7.1, 7.8, 10.5, 12.2, 12.6, 14.1 and 26.4% | None. The first machine had not finished after 400 s, and the machines were given up before its files had been copied. That was our mistake | 180 |
