@@ -49,7 +49,7 @@ var layers = []struct {
 		internal/cascade/wire internal/cascade/bundle internal/cascade/outbox internal/cascade/parity internal/cascade/trail internal/cascade/topology internal/cascade/hop internal/cascade/catalog internal/cascade/directory internal/cascade/splice internal/cascade/feed internal/cascade/loads
 		internal/cascade/upstream internal/cascade/downstream internal/cascade/health internal/cascade/election internal/cascade/tree internal/cascade internal/origin internal/edge
 		web internal/control/fleet internal/control/rpc internal/control/peers internal/control/messages internal/control/replica internal/control/revocation internal/control/seals internal/control/jwks internal/control/screens internal/control/placement internal/control/intake internal/control/frontdoor internal/ops/webhook internal/ops/usage internal/ops/orders internal/ops/admin internal/ops/api internal/ops/hostcheck internal/ops/calibrate
-		internal/packager/cmaf internal/packager/hls internal/packager/recording internal/packager internal/node`},
+		internal/packager/cmaf internal/packager/hls internal/packager/recording internal/packager/bucket internal/packager internal/node`},
 	{client, `internal/client/retry internal/client/dial internal/client/publish internal/client/viewer client
 		internal/ingest/clock internal/ingest/picture internal/ingest/rtmp internal/ingest/srt internal/ingest`},
 	{judge, `lab/synth lab/record lab/check`},

@@ -11,6 +11,7 @@ import (
 
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/bucket"
 	"spillway.example/spillway/internal/packager/hls"
 	"spillway.example/spillway/internal/packager/recording"
 )
@@ -18,7 +19,7 @@ import (
 type exportCommand struct {
 	Stream string    `arg:"" help:"BROADCAST/STREAM."`
 	File   string    `arg:"" help:"The MP4 file to make. It must not exist."`
-	Record string    `required:"" placeholder:"DIR" help:"The directory that the packager records to."`
+	Record string    `required:"" placeholder:"DIR|URL" help:"The directory or s3://BUCKET/PREFIX that the packager records to."`
 	Audio  string    `default:"opus" enum:"opus,aac" help:"The sender's own opus, or the packager's aac."`
 	From   time.Time `placeholder:"TIME" help:"Start at the keyframe before this time, such as 2030-06-01T18:00:00Z."`
 	To     time.Time `placeholder:"TIME" help:"End with the segment that holds this time."`
@@ -29,10 +30,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if cmp.Or(signal.CheckName("broadcast", broadcast), signal.CheckName("stream", stream)) != nil {
 		return fmt.Errorf("%q is not BROADCAST/STREAM", c.Stream)
 	}
-	if err := recording.CheckDirectory(c.Record); err != nil {
-		return err
-	}
-	whole, err := recording.Read(c.Record, media.StreamID{Broadcast: broadcast, Stream: stream})
+	whole, err := c.read(ctx, media.StreamID{Broadcast: broadcast, Stream: stream})
 	if err != nil {
 		return err
 	}
@@ -60,6 +58,20 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	_, err = fmt.Print(result)
 	return err
+}
+
+func (c *exportCommand) read(ctx context.Context, id media.StreamID) (*recording.Recording, error) {
+	if bucket.Named(c.Record) {
+		store, err := bucket.Open(c.Record)
+		if err != nil {
+			return nil, fmt.Errorf("--record: %w", err)
+		}
+		return recording.ReadStore(ctx, store, id)
+	}
+	if err := recording.CheckDirectory(c.Record); err != nil {
+		return nil, err
+	}
+	return recording.Read(c.Record, id)
 }
 
 // describeHoles returns a line for each, with the line's break in front of it.

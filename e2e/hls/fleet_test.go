@@ -34,10 +34,13 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func startFleet(t *testing.T, config launch.Config) *launch.Fleet {
+func startFleet(t *testing.T, config launch.Config, changes ...func(*launch.Fleet)) *launch.Fleet {
 	config.Binary, config.Origins, config.Edges = binary, 1, 1
 	fleet := testkit.Must(launch.Plan(config))
 	t.Cleanup(fleet.Close)
+	for _, change := range changes {
+		change(fleet)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	if err := fleet.Start(ctx); err != nil {

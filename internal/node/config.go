@@ -64,7 +64,7 @@ type Config struct {
 	SessionLog string `placeholder:"FILE" help:"Have an edge append one JSON line for each viewer's session that ends. Give - for standard output."`
 
 	HLSURL     string        `name:"hls-url" placeholder:"URL" help:"Where players get this packager's HLS, such as a CDN in front of it (default: its front door)."`
-	Record     string        `placeholder:"DIR" help:"Have a packager keep every stream's segments in this directory."`
+	Record     string        `placeholder:"DIR|URL" help:"Have a packager keep every stream's segments in this directory, or in s3://BUCKET/PREFIX."`
 	RecordFor  time.Duration `placeholder:"DURATION" help:"Delete what was recorded this long ago, such as 72h (default: keep all)."`
 	RecordOnly []string      `placeholder:"BROADCAST" help:"Record only these broadcasts, in whose names * stands for anything. A fleet with many streams then need not send them all to the packager."`
 	FFmpeg     string        `name:"ffmpeg" default:"ffmpeg" placeholder:"PATH" help:"The program with which a packager makes AAC audio for older devices. Give an empty path for no AAC."`

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -15,7 +16,9 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ingest/ffmpeg"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/ops/webhook"
 	"spillway.example/spillway/internal/packager"
+	"spillway.example/spillway/internal/packager/bucket"
 	"spillway.example/spillway/internal/packager/recording"
 )
 
@@ -23,7 +26,9 @@ func (p *plan) checkPackager() (err error) {
 	switch packages := p.has(fleet.Packager); {
 	case !packages && (p.Record != "" || p.HLSURL != ""):
 		return errors.New("--record and --hls-url need --role packager")
-	case recording.CheckDirectory(p.Record) != nil:
+	case bucket.Named(p.Record) && p.RecordFor != 0:
+		return errors.New("--record-for does not apply to a bucket: give that a lifecycle rule")
+	case !bucket.Named(p.Record) && recording.CheckDirectory(p.Record) != nil:
 		return recording.CheckDirectory(p.Record)
 	case p.RecordFor != 0 && (p.Record == "" || p.RecordFor < time.Minute):
 		return errors.New("--record-for needs --record, and must be at least 1m")
@@ -56,6 +61,11 @@ func (n *Node) newPackager() (err error) {
 		Alias: n.self.Alias(), Calls: n.calls, Packagers: func() []fleet.Member { return n.fleet.View().WithRole(fleet.Packager) },
 		Missed: func() []fleet.Member { return n.fleet.View().Missed },
 	}
+	if bucket.Named(config.Record) {
+		if err := n.recordToBucket(&config); err != nil {
+			return fmt.Errorf("--record: %w", err)
+		}
+	}
 	if n.plan.FFmpeg != "" {
 		if config.FFmpeg, err = ffmpeg.Find(context.Background(), n.plan.FFmpeg, "aac"); err != nil {
 			n.log.Warn("HLS will have no AAC audio, which older devices need", "error", err)
@@ -66,6 +76,25 @@ func (n *Node) newPackager() (err error) {
 	}
 	n.onClose(n.packager.Close)
 	n.obey(n.savedOrders.All())
+	return nil
+}
+
+// recordToBucket gives each bucket a spool of its own, since a spool lacks what its bucket has.
+func (n *Node) recordToBucket(config *packager.Config) error {
+	store, err := bucket.Open(config.Record)
+	if err != nil {
+		return err
+	}
+	config.Store, config.Record = store, n.plan.statePath(fmt.Sprintf("spool-%.4x", sha256.Sum256([]byte(store.String()))))
+	if config.Record == "" {
+		return errors.New("a bucket needs --state-dir for its spool")
+	}
+	config.Announce = func(ctx context.Context, whole recording.Whole) error {
+		return webhook.Announce(ctx, n.peers(), webhook.Ready{
+			Stream: whole.Stream, End: whole.End.UnixMilli(),
+			Recording: webhook.Recording{Location: whole.Location, Seconds: whole.Length.Round(time.Millisecond).Seconds(), Holes: whole.Holes},
+		})
+	}
 	return nil
 }
 
@@ -128,8 +157,9 @@ func (s series) packager(stats packager.Stats) {
 	s.with("kind", "media").counter("hls_requests_total", requestsHelp, stats.Files)
 	s.counter("hls_bytes_total", "Bytes of the playlists and media that the packager has served.", stats.Bytes)
 	if r := stats.Recording; r != nil {
-		s.gauge("recording_failing", "1 while the recording's disk is full, failing or too slow.", oneIf(r.Problem != ""))
+		s.gauge("recording_failing", "1 while the recording's disk or bucket is full, failing or too slow.", oneIf(r.Problem != ""))
 		s.gauge("recording_queued_bytes", "Bytes of segments that wait for the disk.", float64(r.QueuedBytes))
+		s.gauge("recording_spooled_bytes", "Bytes of segments that the bucket has failed to take, and that wait in the spool.", float64(r.UnsentBytes))
 		s.counter("recording_segments_total", "Segments that the recorder has dealt with.", r.Stored)
 		s.counter("recording_dropped_segments_total", "Segments that the recording lacks, because the disk did not take or keep them, or those that they depend on.", r.Dropped)
 		s.counter("recording_holes_total", "Holes that have been stored in recordings, each with its cause. spillway export lists them.", r.Holes)

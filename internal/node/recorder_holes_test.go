@@ -147,7 +147,7 @@ func TestAPackagersOwnDowntimeIsAHoleOnlyIfItsStreamHadFramesMeanwhile(t *testin
 }
 
 func TestANodeRefusesToRecordToAURL(t *testing.T) {
-	p := plan{Config: Config{Record: "s3://recordings/cup"}, roles: []fleet.Role{fleet.Packager}}
+	p := plan{Config: Config{Record: "gs://recordings/cup"}, roles: []fleet.Role{fleet.Packager}}
 	if err := p.checkPackager(); err == nil || !strings.Contains(err.Error(), "not a URL") {
 		t.Errorf("got %v", err)
 	}

@@ -34,15 +34,14 @@ const (
 
 // archive reads recordings for viewers.
 type archive struct {
-	dir      string
 	log      *slog.Logger
 	failures rate.Sometimes
 	waiting  chan struct{}
 	reads    singleflight.Group
 }
 
-func newArchive(dir string, log *slog.Logger) *archive {
-	return &archive{dir: dir, log: log, failures: rate.Sometimes{Interval: 10 * time.Second}, waiting: make(chan struct{}, maxDiskRequests)}
+func newArchive(log *slog.Logger) *archive {
+	return &archive{log: log, failures: rate.Sometimes{Interval: 10 * time.Second}, waiting: make(chan struct{}, maxDiskRequests)}
 }
 
 // fromDisk runs a read, or shares the result of one with the same key that is under way. It gives up on a disk that hangs.

@@ -14,7 +14,6 @@ import (
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/packager/recording"
 )
 
 // A player cannot choose among packagers that share one address, behind a cache. So they ask each other which has the fullest recording.
@@ -38,7 +37,7 @@ func (p *Packager) ownRecordings(_ context.Context, query recordingsQuery) ([]fr
 		return nil, nil
 	}
 	return fromDisk(p.archive, fmt.Sprint(query), func() (found []frontdoor.Recording, err error) {
-		streams, err := recording.Streams(p.archive.dir, query.Broadcast)
+		streams, err := p.recorder.Streams(query.Broadcast)
 		for _, name := range streams {
 			if query.Stream != "" && query.Stream != name {
 				continue

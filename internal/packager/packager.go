@@ -32,6 +32,9 @@ type Config struct {
 	Public bool           // viewers need no token
 	FFmpeg ffmpeg.Program // empty to offer no AAC
 	Record string         // the recordings' directory; empty to keep none
+	// Store, unless it is nil, gets the recordings from that directory, and Announce is told of each that is whole.
+	Store    recording.Store
+	Announce func(context.Context, recording.Whole) error
 	// RecordOnly has patterns, as for path.Match, of the broadcasts to record. Without any, all are.
 	RecordOnly []string
 	RecordFor  time.Duration // after which a segment is deleted; zero for never
@@ -93,10 +96,10 @@ func New(config Config) (p *Packager, err error) {
 		endings: newEndings(), others: newOtherRecorders(), keys: keys{ring: config.Ring, public: config.Public},
 	}
 	if config.Record != "" {
-		if p.recorder, err = recording.Open(config.Record, config.Log); err != nil {
+		if p.recorder, err = recording.OpenSpool(config.Record, config.Store, config.Log); err != nil {
 			return nil, fmt.Errorf("--record: %w", err)
 		}
-		p.archive = newArchive(config.Record, config.Log)
+		p.archive = newArchive(config.Log)
 	}
 	compare.Handle(config.Calls, p.answerComparison)
 	shareDemand.Handle(config.Calls, p.takeDemand)
@@ -113,6 +116,9 @@ func (p *Packager) Start(tree Tree) {
 	p.running.Go(func() { p.run(ctx) })
 	if p.recorder != nil {
 		go p.recorder.DoubtUnended(ctx, hls.EndAfter, p.receives)
+	}
+	if p.config.Store != nil {
+		go p.recorder.KeepCopying(ctx, recording.Ending{MayGoOn: p.endings.mayGoOn, Announce: p.config.Announce})
 	}
 	if p.config.RecordFor > 0 {
 		go p.recorder.Retain(ctx, p.config.RecordFor)
@@ -305,7 +311,7 @@ func (p *Packager) RecordingWarnings() []string {
 		})
 	}
 	stats := p.recorder.Stats()
-	return slices.DeleteFunc([]string{stats.Problem, stats.Loss, unrecorded}, func(warning string) bool { return warning == "" })
+	return slices.DeleteFunc([]string{stats.Problem, stats.Loss, stats.Unannounced, unrecorded}, func(warning string) bool { return warning == "" })
 }
 
 // Stats is what an operator sees of a packager.

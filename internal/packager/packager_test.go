@@ -42,7 +42,7 @@ func TestARequestGivesUpOnADiskThatHangs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mended := make(chan int)
 		defer close(mended)
-		if _, err := fromDisk(newArchive("", slog.New(slog.DiscardHandler)), "key", func() (int, error) { return <-mended, nil }); err == nil {
+		if _, err := fromDisk(newArchive(slog.New(slog.DiscardHandler)), "key", func() (int, error) { return <-mended, nil }); err == nil {
 			t.Error("it got an answer")
 		}
 	})
@@ -233,7 +233,7 @@ func TestAACThatAnEncoderSkipsIsAHoleOnlyWhereTheSenderHadAudio(t *testing.T) {
 
 func TestAReplayHasStillsOnlyForBrowsersAndForPlayersThatAsk(t *testing.T) {
 	log, id, dir := slog.New(slog.DiscardHandler), media.StreamID{Broadcast: "cup", Stream: "game"}, t.TempDir()
-	p := &Packager{tree: fedTree{}, streams: map[media.StreamID]*stream{}, keys: keys{ring: testkit.Must(secret.Parse(secret.Generate()))}, archive: newArchive(dir, log)}
+	p := &Packager{tree: fedTree{}, streams: map[media.StreamID]*stream{}, keys: keys{ring: testkit.Must(secret.Parse(secret.Generate()))}, archive: newArchive(log)}
 	p.config.Name, p.recorder = "p1", testkit.Must(recording.Open(dir, log))
 	const start = 1_800_000_000 * media.Second
 	sender := hlstest.Sender{Publication: media.Publication{Name: 1}, FrameRate: 5, Group: time.Second, Height: 90}

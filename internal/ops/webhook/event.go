@@ -7,7 +7,6 @@ package webhook
 
 import (
 	"crypto/sha256"
-	"encoding/json"
 	"fmt"
 	"time"
 
@@ -111,12 +110,14 @@ type Data struct {
 	Holder    string `json:"holder"`
 	Priority  *int   `json:"priority,omitempty"`
 	Reason    Reason `json:"reason,omitempty"`
+
+	Recording *Recording `json:"recording,omitempty"`
 }
 
-func (e Event) payload() ([]byte, error) {
+func (e Event) payload() Payload {
 	a := e.Airing
-	return json.Marshal(Payload{
+	return Payload{
 		Version: payloadVersion, ID: e.ID, Type: e.Type, Timestamp: time.UnixMilli(e.At).UTC(),
 		Data: Data{Broadcast: a.Stream.Broadcast, Stream: a.Stream.Stream, Live: e.live(), Origin: a.Origin, Holder: a.Holder, Priority: a.Priority, Reason: e.Reason},
-	})
+	}
 }

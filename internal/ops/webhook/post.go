@@ -6,6 +6,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -56,8 +57,8 @@ func newClient(machine host.Host) *http.Client {
 }
 
 // post makes one attempt. Its error does not have the URL, which may hold a password.
-func post(ctx context.Context, client *http.Client, receiver string, ring *secret.Ring, event Event) error {
-	body, err := event.payload()
+func post(ctx context.Context, client *http.Client, receiver string, ring *secret.Ring, event Payload) error {
+	body, err := json.Marshal(event)
 	if err != nil {
 		return err
 	}

@@ -118,6 +118,7 @@ func New(config Config) (*Service, error) {
 	s.deposits = replica.Share(config.Deposits, config.Peers, depositsName, s.adoptDeposits)
 	serveStandIns(config.Peers)
 	reportCall.Handle(config.Calls, s.report)
+	recordingCall.Handle(config.Calls, s.postRecording)
 	historyCall.Handle(config.Calls, s.page)
 	shareCall.Handle(config.Calls, s.adopt)
 	return s, nil
@@ -281,7 +282,7 @@ func (s *Service) startDue(ctx context.Context) {
 }
 
 func (s *Service) deliver(ctx context.Context, event Event) {
-	err := post(ctx, s.client, s.config.URL, s.config.Ring, event)
+	err := post(ctx, s.client, s.config.URL, s.config.Ring, event.payload())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
@@ -290,13 +291,18 @@ func (s *Service) deliver(ctx context.Context, event Event) {
 	} else if s.stats.Failed++; s.stats.Problem == nil {
 		s.config.Log.Warn("a webhook failed, and will be sent again", "stream", event.Airing.Stream, "error", err)
 	}
-	if refused, ok := errors.AsType[rebuff](err); ok && refused.pause > max(time.Until(s.pausedUntil), 0) {
-		s.pausedUntil = time.Now().Add(refused.pause)
-	}
+	s.heed(err)
 	s.stats.Problem = err
 	s.posting--
 	s.tracker.finish(time.Now(), event, err == nil)
 	s.startDue(ctx)
+}
+
+// heed notes the pause that a receiver has asked for, with mu held.
+func (s *Service) heed(outcome error) {
+	if refused, ok := errors.AsType[rebuff](outcome); ok && refused.pause > max(time.Until(s.pausedUntil), 0) {
+		s.pausedUntil = time.Now().Add(refused.pause)
+	}
 }
 
 // Stats returns the origin's figures.

@@ -50,6 +50,7 @@ type contents struct {
 	journals  map[string]journalExtent
 	playlists [hls.Renditions]plainPlaylist
 	files     map[string]fs.FileInfo // the journals, expiries and playlists, as they were read or last written
+	copies    *copies                // of the store's journals
 }
 
 // journalExtent says what a journal covers.
@@ -64,6 +65,9 @@ func folderOf(dir string, id media.StreamID) string {
 
 // describingFiles returns those files of a folder that say what it holds, by their paths in it.
 func describingFiles(folder string) (map[string]fs.FileInfo, error) {
+	if folder == "" {
+		return nil, nil
+	}
 	entries, err := os.ReadDir(filepath.Join(folder, takesFolder))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -90,8 +94,9 @@ func describingFiles(folder string) (map[string]fs.FileInfo, error) {
 
 // load reads a folder. A packager may be writing it meanwhile, and makes a segment's file before it names that anywhere.
 // The known segments need not be made out from their files if nothing names them.
-func load(folder string, files map[string]fs.FileInfo, known []stored) (*contents, error) {
-	c := &contents{files: files, journals: map[string]journalExtent{}, absent: map[string]bool{}, unjournaled: map[*take][]journalLine{}}
+func load(p place, files map[string]fs.FileInfo, copies *copies, known []stored) (*contents, error) {
+	folder := p.folder
+	c := &contents{files: files, copies: copies, journals: map[string]journalExtent{}, absent: map[string]bool{}, unjournaled: map[*take][]journalLine{}}
 	named := map[string]bool{}
 	// The playlists come first, since they are written last.
 	for _, name := range slices.SortedFunc(maps.Keys(files), func(a, b string) int { return cmp.Or(strings.Count(a, "/")-strings.Count(b, "/"), cmp.Compare(a, b)) }) {
@@ -114,13 +119,33 @@ func load(folder string, files map[string]fs.FileInfo, known []stored) (*content
 			return nil, fmt.Errorf("%s: %w", filepath.Join(folder, name), err)
 		}
 	}
-	c.takeInPlaylists(named)
-	c.sort()
-	if err := c.takeInFiles(folder, named, known); err != nil {
+	if p.shelf == nil {
+		c.takeInPlaylists(named)
+	} else if err := c.takeInCopies(p, named); err != nil { // a spool's playlists may name what only the store's journals do
 		return nil, err
 	}
-	c.sort()
+	if c.sort(); folder != "" {
+		if err := c.takeInFiles(folder, named, known); err != nil {
+			return nil, err
+		}
+	}
+	if c.sort(); p.shelf != nil {
+		clear(c.absent) // the store has them
+	}
 	return c, nil
+}
+
+// takeInCopies adds the journals that only the store has.
+func (c *contents) takeInCopies(p place, named map[string]bool) error {
+	files := cmp.Or(c.copies, new(copies)).files
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		if strings.HasSuffix(name, journalSuffix) && c.files[name] == nil {
+			if err := c.readJournal(name, files[name], named); err != nil {
+				return fmt.Errorf("%s: %w", p.path(name), err)
+			}
+		}
+	}
+	return nil
 }
 
 func (c *contents) readJournal(name string, text []byte, named map[string]bool) error {

@@ -31,7 +31,7 @@ type directory struct {
 // CheckDirectory refuses a URL, which would otherwise be taken for the name of a local folder.
 func CheckDirectory(dir string) error {
 	if scheme := urlScheme.FindString(dir); scheme != "" {
-		return fmt.Errorf("--record takes a local directory, and not a URL such as %s...: mount the store, or copy the recordings there afterwards", scheme)
+		return fmt.Errorf("--record takes a local directory here, and not a URL such as %s...; node and export also take s3://BUCKET/PREFIX", scheme)
 	}
 	return nil
 }

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -47,7 +45,7 @@ func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Renditi
 			return err
 		}
 		if data, err = tracks[s.track].Rewrite(data, s.track+1, uint32(i+1), s.at); err != nil {
-			return fmt.Errorf("%s is damaged: %w", filepath.Join(r.folder, s.name), err)
+			return fmt.Errorf("%s is damaged: %w", r.path(s.name), err)
 		}
 		if _, err := out.Write(data); err != nil {
 			return err
@@ -60,8 +58,7 @@ func (r *Recording) readSegment(track *cmaf.Init, s stored) ([]byte, error) {
 	if s.made == silenceKind {
 		return silence(track, s.start, s.end), nil
 	}
-	path := filepath.Join(r.folder, s.name)
-	data, err := os.ReadFile(path)
+	data, err := r.read(s.name)
 	switch {
 	case err != nil:
 		return nil, err
@@ -73,7 +70,7 @@ func (r *Recording) readSegment(track *cmaf.Init, s stored) ([]byte, error) {
 		data, err = cut(track, data, s.start, s.end)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+		return nil, fmt.Errorf("%s is damaged: %w", r.path(s.name), err)
 	}
 	return data, nil
 }
@@ -92,7 +89,7 @@ func (r *Recording) checkFiles() error {
 				switch expiring := r.expiry.Sweep > 0 && !r.takes[len(r.takes)-1].ended(); {
 				case s.start < r.expiry.Takes[t.publication].Kept[rendition]:
 				case !r.absent[s.name] && missing != "":
-					return fmt.Errorf("%s is missing", filepath.Join(r.folder, missing))
+					return fmt.Errorf("%s is missing", r.path(missing))
 				case !r.absent[s.name]:
 					begun = true
 				case begun && !expiring && !t.explains(s) && s.timeOf(s.end).After(r.from) && !r.isAfter(s.start-s.ahead):
@@ -153,10 +150,9 @@ func codecChange(last, next stored) error {
 
 // checkInit compares an initialisation section with the hash in its name.
 func (r *Recording) checkInit(name string) error {
-	path := filepath.Join(r.folder, name)
-	data, err := os.ReadFile(path)
+	data, err := r.read(name)
 	if err == nil && !cmaf.IsInitOf(name, data) {
-		return fmt.Errorf("%s is damaged: its bytes do not match its name", path)
+		return fmt.Errorf("%s is damaged: its bytes do not match its name", r.path(name))
 	}
 	return err
 }

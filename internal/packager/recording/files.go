@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -62,11 +61,11 @@ func clockOf(r hls.Rendition) *cmaf.Init {
 
 // ReadFile returns a segment or an initialisation section that a stream's replay names. It waits for the disk.
 func (r *Recorder) ReadFile(id media.StreamID, name string) ([]byte, error) {
-	return readFile(folderOf(r.dir.path, id), name, func() (*Recording, error) { return r.Read(id) })
+	return readFile(r.placeOf(id), name, func() (*Recording, error) { return r.Read(id) })
 }
 
 // readFile reads the whole recording only for a still.
-func readFile(folder, name string, read func() (*Recording, error)) ([]byte, error) {
+func readFile(p place, name string, read func() (*Recording, error)) ([]byte, error) {
 	inits := []*cmaf.Init{cmaf.OpusInit, cmaf.AACInit} // no file need have them
 	for _, blank := range cmaf.Blanks {
 		inits = append(inits, blank.Init)
@@ -81,14 +80,14 @@ func readFile(folder, name string, read func() (*Recording, error)) ([]byte, err
 	}
 	fields := madeName.FindStringSubmatch(name)
 	if fields == nil {
-		return os.ReadFile(filepath.Join(folder, name))
+		return p.read(name)
 	}
 	first, _ := strconv.ParseInt(fields[2], 10, 64) // the pattern allows only numbers that fit
 	last, _ := strconv.ParseInt(fields[3], 10, 64)
 	kind, start, end, source := fields[1], media.Position(first), media.Position(last), fields[4]
 	switch {
 	case kind == cutKind:
-		data, err := os.ReadFile(filepath.Join(folder, source))
+		data, err := p.read(source)
 		if err != nil {
 			return nil, err
 		}
@@ -131,7 +130,7 @@ func (r *Recording) still(name string, start, end media.Position) ([]byte, error
 		return nil, os.ErrNotExist
 	}
 	for _, s := range group {
-		data, err := os.ReadFile(filepath.Join(r.folder, s.name))
+		data, err := r.read(s.name)
 		if err != nil {
 			return nil, err
 		}

@@ -66,6 +66,11 @@ func (f *folder) refresh() error {
 // mend has the journals hold all that the folder has, and note what has gone from it. Then it derives the playlists from them.
 func (f *folder) mend() error {
 	c := f.contents
+	if len(c.takes) > 0 && c.copies != nil { // the store alone may have had it so far
+		if err := f.makeFolders(); err != nil {
+			return err
+		}
+	}
 	if len(c.takes) == 0 { // the operator has taken the recording away, and a new one begins
 		f.recent = nil
 	} else if err := f.syncPath(f.path); err != nil { // whoever named the last file may not have got that far
@@ -238,7 +243,7 @@ func (f *folder) storePiece(p *piece, init *cmaf.Init, line journalLine) error {
 func (f *folder) write(publication media.PublicationName, timeOfDay media.Position, line journalLine) (err error) {
 	c := f.contents
 	j := c.journals[f.journal]
-	if j.take != nil && j.take.publication == publication && j.end-j.start < journalLength && isUnchanged(f.journalFile, c.files[f.journal]) {
+	if j.take != nil && j.take.publication == publication && j.end-j.start < f.journalLength() && isUnchanged(f.journalFile, c.files[f.journal]) {
 		err = f.describeMore(f.journal, f.journalFile.Size(), appendChecked(nil, line), func() { c.apply(f.journal, line) })
 	} else {
 		t := c.find(publication)
@@ -253,6 +258,13 @@ func (f *folder) write(publication media.PublicationName, timeOfDay media.Positi
 		f.journalFile = nil
 	}
 	return err
+}
+
+func (f *folder) journalLength() media.Position {
+	if f.reader.shelf != nil {
+		return spooledJournalLength
+	}
+	return journalLength
 }
 
 // beginJournal writes a new journal of a take, which may be new too.

@@ -166,7 +166,7 @@ func requirePlayable(t *testing.T, f *folder, r hls.Rendition, entries, audio []
 		} else if begins {
 			last = 0
 		}
-		data := testkit.Must(readFile(f.path, e.Name, f.reader.read))
+		data := testkit.Must(readFile(place{folder: f.path}, e.Name, f.reader.read))
 		if !r.IsVideo() || strings.HasSuffix(e.Name, blankName) {
 			last = 0
 			continue
@@ -197,7 +197,7 @@ func requireNoRepeat(t *testing.T, f *folder, entries []hls.Entry) {
 			t.Fatalf("%s repeats pictures", e.Name)
 		}
 		had[source] = true
-		for _, truth := range hlstest.Pictures(t, testkit.Must(readFile(f.path, e.Name, f.reader.read))) {
+		for _, truth := range hlstest.Pictures(t, testkit.Must(readFile(place{folder: f.path}, e.Name, f.reader.read))) {
 			if !truth.Key && truth.Reference != last {
 				t.Fatalf("%s has a picture without its reference", e.Name)
 			}

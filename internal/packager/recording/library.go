@@ -1,10 +1,13 @@
 package recording
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"io/fs"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/media"
@@ -26,7 +29,7 @@ func (r *Recorder) readerOf(id media.StreamID) *reader {
 	})
 	shared := r.readers[id].reader
 	if shared == nil {
-		shared = &reader{folder: folderOf(r.dir.path, id)}
+		shared = &reader{folder: folderOf(r.dir.path, id), shelf: r.placeOf(id).shelf}
 	}
 	r.readers[id] = sharedReader{shared, time.Now()}
 	return shared
@@ -34,13 +37,40 @@ func (r *Recorder) readerOf(id media.StreamID) *reader {
 
 // Read returns a stream's recording as it is at one moment. It waits for the disk.
 func (r *Recorder) Read(id media.StreamID) (*Recording, error) {
-	if folder := folderOf(r.dir.path, id); isAbsent(folder, ".") { // a name that a viewer makes up must cost no memory
-		return newRecording(folder, new(contents)), r.CheckDisk()
+	if found, err := r.exists(id); !found { // a name that a viewer makes up must cost no memory
+		return newRecording(r.placeOf(id), new(contents)), cmp.Or(err, r.CheckDisk())
 	}
 	r.mu.Lock()
 	shared := r.readerOf(id)
 	r.mu.Unlock()
+	if err := shared.shelf.update(shared.folder, r.isWritten(id)); err != nil {
+		return nil, err
+	}
 	return shared.read()
+}
+
+func (r *Recorder) exists(id media.StreamID) (bool, error) {
+	p := r.placeOf(id)
+	if spooled := !isAbsent(p.folder, "."); spooled || p.shelf == nil {
+		return spooled, nil
+	}
+	r.mu.Lock()
+	known := r.readers[id].reader != nil
+	r.mu.Unlock()
+	if known {
+		return true, nil
+	}
+	journals, err := p.shelf.store.List(context.Background(), p.shelf.prefix+takesFolder+"/")
+	return len(journals) > 0, err
+}
+
+// placeOf returns a place whose shelf has not been listed.
+func (r *Recorder) placeOf(id media.StreamID) place {
+	p := place{folder: folderOf(r.dir.path, id)}
+	if r.spool != nil {
+		p.shelf = shelfOf(r.spool.store, id)
+	}
+	return p
 }
 
 // Broadcasts lists those that have a folder, in order. It waits for the disk.
@@ -54,7 +84,9 @@ func (r *Recorder) Broadcasts() (names []string, err error) {
 			names = append(names, entry.Name())
 		}
 	}
-	return names, r.CheckDisk()
+	names, err = r.storedFolders("", names)
+	slices.Sort(names)
+	return names, cmp.Or(err, r.CheckDisk())
 }
 
 // CheckDisk returns an error if the directory's disk is not mounted, so that a file which is not found may still exist. It waits for the disk.

@@ -151,7 +151,7 @@ func expireBySeconds(t *testing.T, tracks ...[]*media.Frame) {
 					if before, known := names[number]; known && before != entry {
 						t.Fatalf("in %v from %v after %v, %s has taken the number of %s", r, from, (limit - noon).Duration(), entry, before)
 					} else if i == 0 || !known {
-						testkit.Must(readFile(f.path, name, f.reader.read))
+						testkit.Must(readFile(place{folder: f.path}, name, f.reader.read))
 					}
 					names[number] = entry
 				}

@@ -16,6 +16,7 @@ import (
 // reader keeps one folder's contents in memory, and reads them again when another program has changed the folder. It is safe for concurrent use.
 type reader struct {
 	folder string
+	shelf  *shelf
 
 	mu       sync.Mutex
 	contents *contents  // only the folder's writer changes them, and it may look at them without the lock
@@ -37,7 +38,7 @@ func (d *reader) read() (*Recording, error) {
 		return nil, err
 	}
 	if d.latest == nil {
-		d.latest = newRecording(d.folder, d.contents)
+		d.latest = newRecording(place{d.folder, d.shelf}, d.contents)
 	}
 	return d.latest, nil
 }
@@ -52,11 +53,12 @@ func (d *reader) current() (*contents, error) {
 
 func (d *reader) update() error {
 	files, err := describingFiles(d.folder)
-	if err != nil || d.contents != nil && maps.EqualFunc(files, d.contents.files, isUnchanged) && !d.hasFileReturned() {
+	copies, _ := d.shelf.latest()
+	if err != nil || d.contents != nil && d.contents.copies == copies && maps.EqualFunc(files, d.contents.files, isUnchanged) && !d.hasFileReturned() {
 		return err
 	}
 	d.latest = nil
-	d.contents, err = load(d.folder, files, *cmp.Or(d.recent.Load(), new([]stored)))
+	d.contents, err = load(place{d.folder, d.shelf}, files, copies, *cmp.Or(d.recent.Load(), new([]stored)))
 	return err
 }
 

@@ -2,6 +2,7 @@ package recording
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -51,6 +52,7 @@ type Recorder struct {
 	limit   int                  // and this
 	writers sync.WaitGroup
 	closed  chan struct{}
+	spool   *spool // nil without a store
 
 	mu               sync.Mutex
 	queues           map[media.StreamID]*queue
@@ -110,14 +112,22 @@ type Stats struct {
 	QueuedBytes     int
 	Problem         string // why segments do not reach the disk; empty if they do
 	Loss            string // why a recording has lately lost frames or segments; empty if none has
+	UnsentBytes     int64  // of segments that wait for the store
+	Unannounced     string // why a whole recording's webhook waits; empty if none does
 }
 
 // Open claims a directory, which it makes if need be. If the disk is failing, the recorder says so in its Stats, and keeps trying.
-func Open(dir string, log *slog.Logger) (*Recorder, error) {
+func Open(dir string, log *slog.Logger) (*Recorder, error) { return OpenSpool(dir, nil, log) }
+
+// OpenSpool is Open for a directory from which KeepCopying moves the recordings to a store, unless that is nil.
+func OpenSpool(dir string, store Store, log *slog.Logger) (*Recorder, error) {
 	r := &Recorder{
 		dir: directory{path: dir, onDiskOf: onDiskOf}, log: log, sync: (*os.File).Sync, limit: maxQueuedBytes,
 		closed: make(chan struct{}), unclaimed: errHung, since: time.Now(),
 		queues: map[media.StreamID]*queue{}, ended: map[media.StreamID]endedStream{}, readers: map[media.StreamID]sharedReader{},
+	}
+	if store != nil {
+		r.spool = &spool{store: store}
 	}
 	first := make(chan error, 1)
 	r.writers.Go(func() {
@@ -396,6 +406,9 @@ func (r *Recorder) Stats() Stats {
 			stats.Problem = fmt.Sprintf("the recording's disk is too slow: segments have waited for over %v", slowAfter)
 		}
 	}
+	if r.spool != nil {
+		r.spool.describe(&stats)
+	}
 	return stats
 }
 
@@ -404,13 +417,17 @@ func (r *Recorder) Close() {
 	close(r.closed)
 	done := make(chan struct{})
 	go func() {
-		r.writers.Wait()
+		if r.writers.Wait(); r.spool != nil { // the spool may not outlast the process
+			ctx, cancel := context.WithTimeout(context.Background(), closeWithin)
+			defer cancel()
+			r.copyAll(ctx, func(media.StreamID, time.Time) bool { return true })
+		}
 		r.dir.release()
 		close(done)
 	}()
 	select {
 	case <-done:
 	case <-time.After(closeWithin):
-		r.log.Error("the recording's last segments have not reached the disk", "bytes", r.Stats().QueuedBytes)
+		r.log.Error("the recording's last segments have not reached the disk or the store", "bytes", r.Stats().QueuedBytes)
 	}
 }

@@ -17,7 +17,7 @@ import (
 
 // Recording is what was stored of one stream when it was read, or a part of that. It never changes.
 type Recording struct {
-	folder   string
+	place
 	takes    []take
 	absent   map[string]bool // as in contents
 	expiry   expiry
@@ -36,8 +36,8 @@ type scene struct {
 	segments [hls.Renditions][]stored
 }
 
-func newRecording(folder string, c *contents) *Recording {
-	r := &Recording{folder: folder, takes: make([]take, len(c.takes)), absent: c.absent, expiry: c.expiry}
+func newRecording(p place, c *contents) *Recording {
+	r := &Recording{place: p, takes: make([]take, len(c.takes)), absent: c.absent, expiry: c.expiry}
 	for i, t := range c.takes {
 		r.takes[i] = *t // the writer only appends to its slices
 	}
@@ -178,14 +178,13 @@ func bitrateOf(segments []stored) (bitrate hls.Bitrate) {
 }
 
 func (r *Recording) readInit(s stored) (*cmaf.Init, error) {
-	path := filepath.Join(r.folder, s.init)
-	data, err := os.ReadFile(path)
+	data, err := r.place.readInit(s.init)
 	if err != nil {
 		return nil, err
 	}
 	init, err := cmaf.ParseInit(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+		return nil, fmt.Errorf("%s is damaged: %w", r.path(s.init), err)
 	}
 	return init, nil
 }

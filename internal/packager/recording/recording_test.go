@@ -35,7 +35,7 @@ func segmentsOf(ordinal int64, group time.Duration, from, to media.Position) []*
 
 // fetch returns a file that a replay names.
 func fetch(dir, name string) ([]byte, error) {
-	return readFile(folderOf(dir, game), name, func() (*Recording, error) { return Read(dir, game) })
+	return readFile(place{folder: folderOf(dir, game)}, name, func() (*Recording, error) { return Read(dir, game) })
 }
 
 func noSync(*os.File) error { return nil }
