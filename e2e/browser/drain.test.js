@@ -18,7 +18,7 @@ const LISTEN = `{
     for (const line of player.viewer.session.lines) lines.add(line);
     const now = performance.now();
     for (const line of lines) {
-      const stamp = line.speaker.srcObject && line.audio.getSynchronizationSources()[0]?.rtpTimestamp;
+      const stamp = line.speaker?.srcObject && line.audio.getSynchronizationSources()[0]?.rtpTimestamp;
       if (stamp && stamp !== line.listenedTo) heardAt = now;
       line.listenedTo = stamp;
     }

@@ -2,15 +2,14 @@ import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
-import { Program, ROOT, built, installed } from './support/programs.js';
+import { TONES, gatewayFor } from './support/gateway.js';
+import { ROOT } from './support/programs.js';
 import { sleep, until } from './support/wait.js';
 import { inbound, plays, says, trackConnections } from './support/watch-page.js';
 
 /** @import { Page } from 'playwright-core' */
 
 const SWITCH_MS = 1000;
-/** Each language is a tone of its own, in Hz. */
-const TONES = { Original: 500, Español: 1000, Deutsch: 2000 };
 
 /**
  * Waits until the page plays one of the tones and no other.
@@ -45,24 +44,6 @@ async function flowing(page) {
   const before = await inbound(page, 'audio');
   await sleep(500);
   return (await inbound(page, 'audio')).filter(({ id, packetsReceived }) => packetsReceived !== before.find((track) => track.id === id)?.packetsReceived).length;
-}
-
-/**
- * Starts a gateway, and returns a function that starts an encoder with three audio tracks.
- * @param {import('node:test').TestContext} t
- * @param {Cluster} cluster
- */
-function gatewayFor(t, cluster) {
-  const gateway = new Program(t, built('spillway'), ['ingest', cluster.door, '--rtmp=127.0.0.1:0']);
-  return async () => {
-    const encoder = new Program(t, installed('ffmpeg'), [
-      ...['testsrc2=s=320x180:r=30', ...Object.values(TONES).map((tone) => `sine=${tone}:r=48000`)].flatMap((source) => ['-re', '-f', 'lavfi', '-i', source]),
-      ...'-map 0 -map 1 -map 2 -map 3 -c:v libx264 -threads 1 -preset veryfast -tune zerolatency -pix_fmt yuv420p -g 30 -c:a aac -f flv'.split(' '),
-      `${await gateway.prints(/rtmp:[/\d.:]+/)}/cup/game?token=${cluster.publishToken}&languages=en,spa,de`,
-    ]);
-    await cluster.live('game', 'game.es', 'game.de');
-    return encoder;
-  };
 }
 
 test('a feed\'s audio tracks are languages, of which the page gets and plays one', async (t) => {

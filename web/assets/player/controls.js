@@ -43,7 +43,7 @@ export class Controls {
   constructor(viewer, title, actions) {
     this.#actions = actions;
     const fullScreen = button('Full screen', 'F', ICONS.fullScreen);
-    fullScreen.hidden = !document.fullscreenEnabled;
+    fullScreen.hidden = !document.fullscreenEnabled && !('webkitEnterFullscreen' in HTMLVideoElement.prototype);
     this.#quality.append(...Object.entries(QUALITIES).map(([value, label]) => html('option', { value }, label)));
     this.element = html('div', { class: 'spillway-controls' },
       this.#state, html('span', { class: 'spillway-title' }, title),
@@ -70,7 +70,7 @@ export class Controls {
   render(viewer, figuresShown) {
     const { muted, volume } = viewer.sound;
     const [behind, why] = viewer.behindLive ? describeBehindLive(viewer.behindLive.reason) : [];
-    setText(this.#state, (this.#actions.recording && 'Replay') ?? behind ?? (viewer.refusal?.reason === 'offline' ? 'Offline' : (BADGES[viewer.state] ?? describe(viewer.state)[0])));
+    setText(this.#state, (this.#actions.recording && 'Replay') ?? (viewer.pictures.some(({ needsClick }) => needsClick) ? 'Paused' : behind) ?? (viewer.refusal?.reason === 'offline' ? 'Offline' : (BADGES[viewer.state] ?? describe(viewer.state)[0])));
     this.#state.title = why ?? '';
     setAttributes(this.#sound, { 'aria-pressed': String(!muted), class: muted && 'spillway-invite' });
     setAttributes(this.#figures, { 'aria-pressed': String(figuresShown) });
@@ -81,6 +81,7 @@ export class Controls {
     const { captions, captionChannels } = this.#actions;
     renderMenu(this.#captions, ['off', ...captionChannels], captionChannels.includes(captions) ? captions : 'off', (value) => (value === 'off' ? 'CC off' : value));
     this.#renderReplay();
+    this.#volume.hidden ||= !!viewer.behindLive && !viewer.sound.elementsHaveVolume;
   }
 
   /** A replay's video has controls of its own, which take the place of the live ones. */

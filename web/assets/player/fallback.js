@@ -184,6 +184,7 @@ export class Fallback {
     const { picture, picture: { video }, playback } = current;
     const skipTicks = CLOCK_ERROR_TICKS + (this.#restarting ? playback.restartSkipTicks : 0);
     const { sound } = this.#viewer;
+    if (picture.needsClick) current.startedAt = now;
     if (video.currentTime !== current.mediaTime && !video.seeking && video.readyState >= video.HAVE_CURRENT_DATA) {
       [current.mediaTime, current.movedAt, this.#activeAt] = [video.currentTime, now, now];
       const timestamps = playback.timestamps(now);
@@ -195,10 +196,10 @@ export class Fallback {
       this.#unsupported = false;
       this.#backoff.reset();
     }
-    video.muted = sound.muted || !current.shown;
+    video.muted = sound.silent || !current.shown;
     video.volume = sound.volume;
     // A browser that wants a click before it plays sound pauses a video that is unmuted without one.
-    if (video.paused && !video.ended) video.play().catch((error) => error.name === 'NotAllowedError' && (sound.muted = true));
+    if (video.paused && !video.ended) picture.starter.play(() => (sound.muted = true));
   }
 
   #stop() {

@@ -1,4 +1,3 @@
-import { html } from '../common/dom.js';
 import { pickCodecs } from '../common/sdp.js';
 import { later } from './cursor.js';
 import { SEIQueue } from './sei-queue.js';
@@ -29,8 +28,10 @@ export class Line {
   handover;
   /** Whether the edge has said that it is draining. */
   draining = false;
-  /** The sound has an element of its own because it changes over before the picture in a drain. */
-  speaker = html('audio');
+  /** While it plays, the sound has an element of its own, because it changes over before the picture in a drain. @type {HTMLAudioElement | undefined} */
+  speaker;
+  /** How far its audio would run ahead of the main video, in a browser whose receivers cannot be told to wait. */
+  leadMs = 0;
   /** Whether the edge said that the stream had no sender. */
   notLive = false;
   /** Whether it said that the stream is live, but can start only at its next keyframe. */
@@ -106,12 +107,14 @@ export class Line {
    * @param {number} now ms
    */
   audible(now) {
-    return this.speaker.srcObject !== null && now - this.heardAt < PAUSE_MS;
+    return this.speaker !== undefined && now - this.heardAt < PAUSE_MS;
   }
 
   silence() {
+    if (!this.speaker) return;
     this.speaker.srcObject = null;
     this.speaker.remove();
+    this.speaker = undefined;
   }
 
   close() {

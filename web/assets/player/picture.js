@@ -1,7 +1,7 @@
 import { html } from '../common/dom.js';
 import { changeover, isBefore, later } from './cursor.js';
 import { Exposure } from './exposure.js';
-import { onLeaving } from './presence.js';
+import { Starter } from './starter.js';
 import { TimedData } from './timed-data.js';
 import { Voice } from './voice.js';
 
@@ -25,6 +25,7 @@ export class Picture {
   /** Holds the video and its cover. */
   element = html('div', { class: 'spillway-picture' }, this.video, this.#still);
   exposure = new Exposure(this.video);
+  starter = new Starter(this.video, this.element);
   /** The line that feeds the video, unless it is held. @type {Line | undefined} */
   line;
   /** The last frame shown. @type {number | undefined} */
@@ -52,8 +53,6 @@ export class Picture {
   #ended = false;
   /** Hides it meanwhile. @type {Animation | undefined} */
   #hiding;
-  /** Whether the video was paused by leaving the document, and not by its site. */
-  #displaced = false;
   /** @type {number | undefined} */
   #frameCallback;
   /** Its state while HLS has the video element. @type {PictureState | undefined} */
@@ -68,12 +67,15 @@ export class Picture {
     this.timedData = new TimedData(name, events);
     this.video.muted = true; // which lets it start without a click
     this.video.dataset.stream = name;
-    this.element.append(onLeaving(() => queueMicrotask(() => (this.#displaced ||= !this.video.isConnected && !this.video.paused))));
-    this.video.addEventListener('pause', () => (this.#displaced ||= !this.video.isConnected));
     // A hidden tab gets no frame callbacks, and cannot flash.
     this.video.addEventListener('loadeddata', () => {
       if (this.line && (document.hidden || !this.video.requestVideoFrameCallback)) this.#still.hidden = true;
     });
+  }
+
+  /** Whether the browser will play its video only after a click. Any click on the page will do. */
+  get needsClick() {
+    return this.starter.needsClick;
   }
 
   /** The cursor that a new session should start after. */
@@ -112,11 +114,7 @@ export class Picture {
     this.#blank = !this.#moving(now) && (this.#blank || (connected && this.line !== undefined && this.state(now) !== 'starting'));
     this.#hide(this.#ended);
     this.#still.hidden ||= this.#ended;
-    // A browser pauses a video that leaves the document, and never plays it again by itself.
-    if (this.#displaced && this.video.isConnected) {
-      this.#displaced = false;
-      this.video.play().catch(() => {});
-    }
+    this.starter.follow(now);
     this.voice.follow(now, newest);
     if (!newest || newest.closed || newest === this.line) return;
     this.#unshown = newest.cursor ?? this.#unshown;
@@ -275,7 +273,7 @@ export class Picture {
     this.#notLive = line.notLive;
     this.video.srcObject = new MediaStream([line.video.track]);
     this.#watchFrames(line);
-    this.video.play().catch(() => {}); // rejected when the source changes again first
+    this.starter.play();
   }
 
   /**

@@ -23,7 +23,9 @@ export class Player {
   #explanation = html('span');
   #figures = new Figures();
   #notice = html('div', { class: 'spillway-notice', role: 'status' }, this.#headline, this.#explanation);
-  #grid = html('div', { class: 'spillway-grid' }, this.#notice, this.#figures.element);
+  /** The viewer hears every click, so this needs no handler. */
+  #start = html('button', { type: 'button', class: 'spillway-start' }, 'Play');
+  #grid = html('div', { class: 'spillway-grid' }, this.#notice, this.#start, this.#figures.element);
   /** @type {Map<Picture, Tile>} */
   #tiles = new Map();
   /** @type {Overlays} */
@@ -133,9 +135,12 @@ export class Player {
     this.#render();
   }
 
+  /** An iPhone gives the whole screen only to a video, and not to the player around it. */
   toggleFullScreen() {
+    const video = this.#replay?.video ?? this.viewer.pictures.find(({ name }) => name === this.viewer.main)?.video;
     if (this.element.matches(':fullscreen')) document.exitFullscreen(); // in a shadow root, the document's own element is the host
     else if (document.fullscreenEnabled) this.element.requestFullscreen();
+    else if (video && video.readyState >= video.HAVE_METADATA) Reflect.get(video, 'webkitEnterFullscreen')?.call(video);
   }
 
   /** Leaves the broadcast and takes the player off the page. */
@@ -172,9 +177,10 @@ export class Player {
     const replay = this.#replay;
     const live = behindLive ? describeBehindLive(behindLive.reason) : describe(state, refusal);
     const [headline, explanation] = replay ? describeReplay(replay) : live;
+    this.#start.hidden = !pictures.some(({ needsClick }) => needsClick) || !!replay;
     setText(this.#headline, headline);
     setText(this.#explanation, explanation);
-    setAttributes(this.element, { 'data-state': replay?.state ?? state, 'data-behind': !!(replay ?? behindLive), 'data-replay': !!replay, 'data-single': pictures.length < 2 || !!replay });
+    setAttributes(this.element, { 'data-state': replay?.state ?? state, 'data-behind': !!(replay ?? behindLive), 'data-replay': !!replay, 'data-paused': !this.#start.hidden, 'data-single': pictures.length < 2 || !!replay });
     this.element.style.setProperty('--thumbnails', String(Math.max(pictures.length - 1, 3)));
     this.#renderTiles(pictures);
     this.#controls.render(this.viewer, !this.#figures.element.hidden);

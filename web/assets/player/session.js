@@ -152,7 +152,10 @@ export class Session {
     this.progress.sample(now, stats);
     this.bulletin?.sample(now, stats);
     this.#commentaries.follow(this.connection.stats, this.lines[0]?.video.track.id);
-    for (const line of this.lines) line.poll();
+    for (const line of this.lines) {
+      line.poll();
+      line.leadMs = this.#commentaries.lead(line.audio);
+    }
     if (this.lines.some((line) => line.draining)) this.#drainSeenAt = Math.min(this.#drainSeenAt, now);
   }
 

@@ -1,3 +1,4 @@
+import { onGesture } from './gestures.js';
 import { Picture } from './picture.js';
 
 /** @import { Session } from './session.js' */
@@ -24,11 +25,17 @@ export class Stage {
 
   /**
    * @param {Sound} sound
-   * @param {EventTarget} [events] hears of the pictures' timed data
+   * @param {EventTarget} events hears of the pictures' timed data
+   * @param {AbortSignal} closing
    */
-  constructor(sound, events) {
+  constructor(sound, events, closing) {
     this.#events = events;
     this.#sound = sound;
+    closing.addEventListener('abort', () => sound.close());
+    onGesture(() => {
+      sound.unlock();
+      for (const { starter } of this.pictures.values()) starter.unlock();
+    }, closing);
   }
 
   /** Whether any edge is being heard. In a hand-over that is the old one, until the new one connects. */
@@ -117,7 +124,7 @@ export class Stage {
   #follow(now) {
     for (const picture of this.pictures.values()) picture.follow(now, this.newest?.line(picture.name), this.connected);
     for (const line of this.#sessions.flatMap((session) => session.lines)) if (!this.pictures.has(line.name)) line.silence();
-    const unheard = this.newest?.lines.filter((line) => this.pictures.has(line.name) && !line.closed && !line.speaker.srcObject) ?? [];
+    const unheard = this.newest?.lines.filter((line) => this.pictures.has(line.name) && !line.closed && !line.speaker) ?? [];
     if (unheard.length > 0) this.#sound.add(unheard);
     this.#sound.resume();
     // An edge ends a session that it cannot put in order after one that still plays. The next offer must name the very last frames.

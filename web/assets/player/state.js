@@ -25,7 +25,7 @@ export function stateOf(refusal, playing, first) {
  * @param {number} now ms
  */
 export function summaryOf({ state, main, quality, languages, sound, refusal, session, pictures, behindLive }, now) {
-  const states = pictures.map((picture) => [picture.name, picture.state(now)]);
+  const states = pictures.map((picture) => [picture.name, picture.state(now), picture.needsClick]);
   return JSON.stringify([state, main, quality, languages.current, languages.all, sound.muted, sound.volume, refusal?.reason, refusal?.waitMs, session?.edge, states, !!behindLive]);
 }
 

@@ -73,7 +73,7 @@ export class Viewer extends EventTarget {
     this.quality = options.quality ?? 'auto';
     this.languages = new Languages(this.#lineup, options.language, navigator.languages);
     this.sound = new Sound(options.muted ?? false);
-    this.#stage = new Stage(this.sound, this);
+    this.#stage = new Stage(this.sound, this, this.#closing.signal);
     this.#wishes = new Wishes(this, this.#stage, this.#lineup, options);
     this.#fallback = new Fallback(this, options, this.#lineup, () => this.doors.bearer);
     const { signal } = this.#closing;
