@@ -1,6 +1,7 @@
 vcl 4.1;
 # A cache in front of two packagers: varnishd -a :80 -f /etc/spillway/varnish.vcl -s malloc,2g -p thread_queue_limit=100000 -p thread_pool_max=500
 # Each new part wakes all viewers at once, and with the default queue of 20 Varnish would drop their connections.
+# It speaks plain HTTP. Safari needs HTTP/2 for low latency, so put a TLS proxy in front that offers it, such as haproxy with "alpn h2,http/1.1".
 # Change the addresses below, and give the packagers this cache's URL as --hls-url. docs/watch/hls.md explains the rules.
 import directors;
 import std;

@@ -40,7 +40,11 @@ func (c *cluster) getHLS(n *Node, name string) response {
 func (c *cluster) addressOf(n *Node, playlist string) string {
 	c.Helper()
 	query := "token=" + c.token(token.Watch, "cup")
-	return hlstest.Address(c.expect(c.getHLS(n, "index.m3u8?"+query), 200, "").body, playlist) + "&" + query
+	index := c.expect(c.getHLS(n, "index.m3u8?"+query), 200, "").body
+	if err := hlstest.IndexBreach(index); err != nil {
+		c.Error(err)
+	}
+	return hlstest.Address(index, playlist) + "&" + query
 }
 
 // hlsViewer follows the video part by part, with blocking reloads.

@@ -15,6 +15,7 @@ import (
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hls"
 )
 
@@ -55,6 +56,13 @@ func (p *Packager) ServeFile(w http.ResponseWriter, r *http.Request, id media.St
 }
 
 func (p *Packager) findFile(ctx context.Context, id media.StreamID, name string) (data []byte, err error) {
+	if cmaf.IsInBand(name) {
+		init, err := cmaf.InBand(name)
+		if err != nil {
+			return nil, signal.Refuse(signal.NotFound, "%v", err)
+		}
+		return init.Data, nil
+	}
 	s := p.stream(id)
 	if s != nil {
 		s.read(func(state *hls.Stream) { data, _ = state.File(name) })

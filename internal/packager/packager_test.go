@@ -1,6 +1,7 @@
 package packager
 
 import (
+	"cmp"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -83,6 +84,9 @@ func watchLive(t *testing.T, began time.Time, age, pause time.Duration, header h
 		w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/"+address, nil)
 		r.Header = header
 		testkit.Must(0, p.ServePlaylist(w, r, frontdoor.PlaylistRequest{Stream: id, Name: r.URL.Path[1:], Query: r.URL.Query()}))
+		if err := cmp.Or(hlstest.IndexBreach(w.Body.String()), hlstest.Parse(w.Body.String()).Breach()); err != nil {
+			t.Error(err)
+		}
 		return w
 	}
 	synctest.Test(t, func(*testing.T) {

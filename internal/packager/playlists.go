@@ -2,6 +2,7 @@ package packager
 
 import (
 	"cmp"
+	"compress/gzip"
 	"context"
 	"maps"
 	"net/http"
@@ -10,6 +11,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/klauspost/compress/gzhttp"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/frontdoor"
@@ -45,6 +48,9 @@ const (
 
 var errNothingNew = signal.Refuse(signal.Unavailable, "the packager has had too little of the stream in the last %v", maxWait)
 
+// compressed has a handler's answers sent with gzip, as Apple asks of playlists. Its options are constants, which cannot fail.
+var compressed, _ = gzhttp.NewWrapper(gzhttp.MinSize(0), gzhttp.EnableZstd(false), gzhttp.CompressionLevel(gzip.BestSpeed))
+
 // ServePlaylist implements frontdoor.Packager.
 func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request frontdoor.PlaylistRequest) (err error) {
 	ctx, cancel := context.WithTimeout(r.Context(), maxWait)
@@ -56,7 +62,7 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 	case !slices.Contains([]string{"", hls.Opus.String(), hls.AAC.String()}, request.Query.Get("audio")):
 		err = signal.Refuse(signal.BadRequest, "audio= must be opus or aac")
 	case request.Name == "index.m3u8":
-		text, err = p.liveIndex(ctx, withDefaultAudio(w, r, request), isPagesPlayer(w, r), isChromiumsPlayer(w, r))
+		text, err = p.liveIndex(ctx, withDefaultAudio(w, r, request), isPagesPlayer(w, r), isChromiumsPlayer(w, r), knowsQueryVariables(w, r))
 	case request.Name == "recording.m3u8":
 		if address := p.fullerRecording(ctx, request); address != "" {
 			w.Header().Set("Cache-Control", cacheCurrent)
@@ -82,7 +88,9 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 	}
 	if err == nil {
 		p.playlistsServed.Add(1)
-		p.respond(w, r, "application/vnd.apple.mpegurl", caching, text)
+		compressed(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			p.respond(w, r, "application/vnd.apple.mpegurl", caching, text)
+		}))(w, r)
 	}
 	return err
 }
@@ -138,7 +146,7 @@ func (p *Packager) liveStream(id media.StreamID) (*stream, error) {
 	return nil, signal.Refuse(signal.NotLive, "%v is not live", id)
 }
 
-func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequest, forPage, forChromium bool) ([]byte, error) {
+func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequest, forPage, forChromium, withVariable bool) ([]byte, error) {
 	soon, cancel := context.WithTimeout(ctx, firstSegmentTakes)
 	defer cancel()
 	s, err := p.liveStream(request.Stream)
@@ -169,6 +177,12 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 			shifts.Set(ahead, strconv.Itoa(seconds))
 		}
 	})
+	if !forPage && !forChromium { // those take a new initialisation section anywhere
+		fixMaps(offers, shifts)
+	}
+	if withVariable && request.Query.Has("token") {
+		shifts.Set(define, "token")
+	}
 	if offers[0].Rendition.IsVideo() && !forChromium {
 		offers = append(offers, p.commentaries(request, newest)...)
 	}
@@ -295,7 +309,7 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 		playlist.BridgeBreaks(rendition)
 	}
 	playlist.SetBack(media.Position(secondsAhead) * media.Second)
-	return &playlist, nil
+	return &playlist, applyAddress(&playlist, rendition, request.Query)
 }
 
 // checkLayer refuses a rendition that is above the layers which a request may have.

@@ -21,13 +21,15 @@ type cutter struct {
 	mayCut      func(media.Position) bool // if it is set, a keyframe begins a segment only where this allows
 	afterPause  bool                      // as in Segment, for its first
 
-	held    cmaf.Sample   // the newest sample, which waits because the next one gives its duration
-	init    *cmaf.Init    // of the latest keyframe
-	slot    int64         // the latest one whose segment has begun
-	segment *Segment      // nil until the run's first sample has its duration
-	listed  bool          // whether live playlists have that segment
-	samples int           // in that segment
-	pending []cmaf.Sample // of the open part
+	held     cmaf.Sample   // the newest sample, which waits because the next one gives its duration
+	init     *cmaf.Init    // of the latest keyframe
+	slot     int64         // the latest one whose segment has begun
+	segment  *Segment      // nil until the run's first sample has its duration
+	listed   bool          // whether live playlists have that segment
+	samples  int           // in that segment
+	pending  []cmaf.Sample // of the open part
+	overlong bool          // that part's last sample takes it over the target
+	lengths  partLengths   // of the segment's parts
 }
 
 // begin takes the run's first sample, a keyframe. If the publication had samples before it, then one of those may have begun this slot's segment.
@@ -43,11 +45,13 @@ func (c *cutter) add(next cmaf.Sample) {
 	c.held = next
 	c.cutBefore(sample, slotOf(next.Position) > slotOf(sample.Position))
 	if len(c.pending) > 0 && next.Position-c.pending[0].Position > partTarget {
-		c.closePart(sample.Position, false)
+		if c.overlong = !c.pending[0].Key() && !c.lengths.mayEndAt(sample.Position-c.pending[0].Position); !c.overlong {
+			c.closePart(sample.Position, false, false)
+		}
 	}
 	c.pending, c.samples = append(c.pending, sample), c.samples+1
 	if next.Position-c.pending[0].Position >= minPartLength {
-		c.closePart(next.Position, false)
+		c.closePart(next.Position, false, false)
 	}
 }
 
@@ -73,7 +77,7 @@ func (c *cutter) cutBefore(sample cmaf.Sample, lastOfSlot bool) {
 }
 
 func (c *cutter) openSegment(first cmaf.Sample, slot int64, listed bool) {
-	c.slot, c.samples, c.listed = slot, 0, listed
+	c.slot, c.samples, c.listed, c.lengths = slot, 0, listed, partLengths{}
 	number := c.slot + c.publication.Ordinal
 	c.segment = &Segment{
 		Rendition: c.rendition, Publication: c.publication.Name, Name: fmt.Sprintf("%s-%d.m4s", c.prefix, number),
@@ -93,19 +97,19 @@ func (c *cutter) nextPartName() string {
 	return fmt.Sprintf(partPrefix+"%s-%d.m4s", c.prefix, first.Position)
 }
 
-func (c *cutter) closePart(end media.Position, cutShort bool) {
+func (c *cutter) closePart(end media.Position, last, cutShort bool) {
 	if len(c.pending) == 0 {
 		return
 	}
 	first, name := c.pending[0], c.nextPartName()
-	if cutShort {
+	if cutShort || c.overlong { // release 0.7.1 ends an overlong part sooner, and no name may stand for two files
 		name = fmt.Sprintf(partPrefix+"%s-%d-first%d.m4s", c.prefix, first.Position, len(c.pending))
 	}
 	for _, sample := range c.pending {
 		c.segment.Frames = append(c.segment.Frames, Frame{sample.Position, sample.Key()})
 	}
-	c.segment.parts = append(c.segment.parts, part{name, end - first.Position, first.Key(), c.segment.Init.Fragment(c.pending, end)})
-	c.segment.End, c.segment.Idle, c.pending = end, max(end-c.pending[len(c.pending)-1].End(), 0), nil
+	c.segment.parts = append(c.segment.parts, part{name, c.lengths.state(end-first.Position, last || first.Key()), first.Key(), c.segment.Init.Fragment(c.pending, end)})
+	c.segment.End, c.segment.Idle, c.pending, c.overlong = end, max(end-c.pending[len(c.pending)-1].End(), 0), nil, false
 }
 
 func (c *cutter) closeSegment(end media.Position, cutShort bool) {
@@ -113,7 +117,7 @@ func (c *cutter) closeSegment(end media.Position, cutShort bool) {
 	if segment == nil {
 		return
 	}
-	c.closePart(end, cutShort)
+	c.closePart(end, true, cutShort)
 	if segment.cutShort = cutShort; !c.listed {
 		segment.Name = fmt.Sprintf("%s-at%d-first%d.m4s", c.prefix, segment.Start, c.samples)
 	} else if cutShort {

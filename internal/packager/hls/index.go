@@ -10,6 +10,8 @@ import (
 	"spillway.example/spillway/internal/packager/cmaf"
 )
 
+const captionGroup, unknownLanguage = "cc", "und"
+
 // Bitrate measures a rendition's segments.
 type Bitrate struct {
 	peak   int
@@ -33,12 +35,21 @@ func bitsPerSecond(bytes int, length media.Position) int {
 	return int(8 * float64(bytes) / seconds(length))
 }
 
+// FrameRate returns that of a segment. One that is cut short counts as half a slot, since its frames may have come in a burst.
+func FrameRate(frames int, length media.Position) float64 {
+	return float64(frames) / seconds(max(length, slotLength/2))
+}
+
 // Offer describes a rendition that can be played.
 type Offer struct {
 	Rendition Rendition
 	Init      *cmaf.Init
 	Bitrate   Bitrate
 	Lineage   string // of a live rendition
+	FrameRate float64
+	Captions  Captions
+	// Independent says that its segments begin with keyframes, and Changes that its sender has been changing its initialisation section.
+	Independent, Changes bool
 	// Commentary and Language are set for the audio of another stream.
 	Commentary, Language string
 
@@ -74,6 +85,10 @@ func Index(offers []Offer, address func(Offer) string) []byte {
 	text := []byte("#EXTM3U\n#EXT-X-VERSION:6\n")
 	layers := slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return !o.Rendition.IsVideo() })
 	slices.SortStableFunc(layers, func(a, b Offer) int { return cmp.Compare(a.Bitrate.Mean(), b.Bitrate.Mean()) })
+	if !slices.ContainsFunc(layers, func(o Offer) bool { return !o.Independent }) {
+		text = append(text, "#EXT-X-INDEPENDENT-SEGMENTS\n"...)
+	}
+	text = appendCaptions(text, layers)
 	if len(layers) == len(offers) {
 		for _, offer := range layers {
 			text = appendVariant(text, address(offer), offer, offer.muxed)
@@ -109,15 +124,33 @@ func AppendRestartSkip(index []byte, skip media.Position) []byte {
 	return fmt.Appendf(index, "#EXT-X-SESSION-DATA:DATA-ID=\"spillway.restart-skip-ms\",VALUE=\"%d\"\n", skip.Duration().Milliseconds())
 }
 
+// appendCaptions declares the channels that any layer has had, for all of them.
+func appendCaptions(text []byte, layers []Offer) []byte {
+	for channel := range len(Captions{}) {
+		if !slices.ContainsFunc(layers, func(o Offer) bool { return o.Captions[channel] }) {
+			continue
+		}
+		text = fmt.Appendf(text, "#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID=%q,NAME=\"CC%d\",LANGUAGE=%q,INSTREAM-ID=\"CC%[2]d\"\n", captionGroup, channel+1, unknownLanguage)
+		for i := range layers {
+			layers[i].Captions[channel] = true
+		}
+	}
+	return text
+}
+
 func appendAudio(text []byte, address string, audio Offer, first bool) []byte {
 	text = fmt.Appendf(text, "#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID=%q,NAME=%q", audio.Rendition, cmp.Or(audio.Language, "original"))
-	if tag, _, _ := strings.Cut(audio.Language, "."); strings.Trim(tag, "0123456789") != "" { // a track's number is no language
-		text = fmt.Appendf(text, ",LANGUAGE=%q", tag)
+	tag, _, _ := strings.Cut(audio.Language, ".")
+	if strings.Trim(tag, "0123456789") == "" { // a track's number is no language
+		tag = unknownLanguage
 	}
-	if first {
+	if text = fmt.Appendf(text, ",LANGUAGE=%q", tag); first {
 		text = append(text, ",DEFAULT=YES"...)
 	}
-	return fmt.Appendf(text, ",AUTOSELECT=YES,CHANNELS=\"2\",URI=%q\n", address)
+	if first || tag == audio.Language { // a player must be able to tell these apart by their languages
+		text = append(text, ",AUTOSELECT=YES"...)
+	}
+	return fmt.Appendf(text, ",CHANNELS=\"2\",URI=%q\n", address)
 }
 
 func appendVariant(text []byte, address string, main Offer, audio *Offer) []byte {
@@ -131,6 +164,12 @@ func appendVariant(text []byte, address string, main Offer, audio *Offer) []byte
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q", peak, mean, codecs)
 	if main.Rendition.IsVideo() {
 		text = fmt.Appendf(text, ",RESOLUTION=%dx%d", main.Init.Width, main.Init.Height)
+	}
+	if main.Rendition.IsVideo() && main.FrameRate > 0 {
+		text = fmt.Appendf(text, ",FRAME-RATE=%.3f", main.FrameRate)
+	}
+	if main.Captions != (Captions{}) {
+		text = fmt.Appendf(text, ",CLOSED-CAPTIONS=%q", captionGroup)
 	}
 	return fmt.Appendf(text, "%s\n%s\n", group, address)
 }

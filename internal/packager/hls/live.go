@@ -42,7 +42,10 @@ func (s *Stream) Offers() (offers []Offer) {
 	waited := slices.ContainsFunc(running, func(t *track) bool { return t.window.length() >= maxStartWait })
 	for _, t := range running {
 		if playable, lineage := t.window.playable(), s.Lineage(t.rendition); playable && lineage != "" {
-			offers = append(offers, Offer{Rendition: t.rendition, Init: t.window.last().Init, Bitrate: t.window.bitrate(), Lineage: lineage})
+			offers = append(offers, Offer{
+				Rendition: t.rendition, Init: t.window.last().Init, Bitrate: t.window.bitrate(), Lineage: lineage,
+				FrameRate: t.window.frameRate(), Independent: t.window.independent(), Captions: t.captions, Changes: t.isChanging(),
+			})
 		} else if playable || !waited {
 			return nil
 		}
@@ -167,19 +170,19 @@ func (s *Stream) Playlist(now mono.Time, r Rendition, lineage string, behind int
 		p.hint = c.nextPartName()
 	}
 	for _, other := range s.running() {
-		if other != t && other.window.playable() {
-			p.reports = append(p.reports, other.report())
+		if its := s.Lineage(other.rendition); other != t && other.window.playable() && its != "" {
+			p.reports = append(p.reports, report{rendition: other.rendition, newest: other.newestPart(), query: "lineage=" + its})
 		}
 	}
 	return p
 }
 
-// report names the newest part of a playable track.
-func (t *track) report() report {
+// newestPart names that of a playable track.
+func (t *track) newestPart() Target {
 	for _, segment := range slices.Backward(t.window) {
 		if parts := segment.firmParts(); len(parts) > 0 {
-			return report{t.rendition, Target{segment.number, len(parts) - 1}}
+			return Target{segment.number, len(parts) - 1}
 		}
 	}
-	return report{rendition: t.rendition}
+	return Target{}
 }

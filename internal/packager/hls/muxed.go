@@ -92,6 +92,9 @@ func (m Muxed) Playlist(now mono.Time, behind int) Playlist {
 // MuxedIndex writes a multivariant playlist whose video layers each have the audio, which is among the offers.
 func MuxedIndex(offers []Offer, address func(Offer) string) []byte {
 	offers = slices.Clone(offers)
+	for i := range offers {
+		offers[i].Captions = Captions{} // which that player does not show
+	}
 	if audio := offers[len(offers)-1]; len(offers) > 1 && !audio.Rendition.IsVideo() {
 		offers = offers[:len(offers)-1]
 		for i := range offers {

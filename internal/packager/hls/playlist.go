@@ -2,9 +2,11 @@ package hls
 
 import (
 	"fmt"
+	"net/url"
 	"time"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
 )
 
 // EndTag is the last line of a playlist that has ended.
@@ -22,6 +24,7 @@ type Playlist struct {
 	number, ordinal int64  // of the first entry
 	hint            string // the name of the next part
 	reports         []report
+	definesToken    bool
 }
 
 // Entry is one segment of a playlist.
@@ -39,6 +42,27 @@ type Entry struct {
 type report struct {
 	rendition Rendition
 	newest    Target
+	query     string // of its address
+}
+
+// AddressReports adds to the query of each report. With a variable, that then ends in the token of the playlist's own address.
+func (p *Playlist) AddressReports(query url.Values, variable bool) {
+	p.definesToken = variable
+	for i := range p.reports {
+		whole, _ := url.ParseQuery(p.reports[i].query + "&" + query.Encode()) // both are well formed
+		if p.reports[i].query = whole.Encode(); variable {
+			p.reports[i].query += "&token={$token}"
+		}
+	}
+}
+
+// FixMap has all of the playlist's H.264 use one initialisation section.
+func (p *Playlist) FixMap(name string) {
+	for i, entry := range p.Entries {
+		if entry.Init != "" && cmaf.VideoOf(entry.Init) == media.H264 {
+			p.Entries[i].Init = name
+		}
+	}
 }
 
 // Newest returns the media sequence number of the last entry, which in a live playlist is not yet whole.
@@ -81,7 +105,11 @@ func seconds(length media.Position) float64 { return float64(length) / float64(m
 
 // Text writes the playlist. The function gives the address of each file.
 func (p Playlist) Text(address func(name string) string) []byte {
-	text := fmt.Appendf(nil, "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-TARGETDURATION:%d\n", targetDuration/media.Second)
+	head := "#EXT-X-VERSION:6"
+	if p.definesToken {
+		head = "#EXT-X-VERSION:11\n#EXT-X-DEFINE:QUERYPARAM=\"token\""
+	}
+	text := fmt.Appendf(nil, "#EXTM3U\n%s\n#EXT-X-TARGETDURATION:%d\n", head, targetDuration/media.Second)
 	if p.live {
 		text = fmt.Appendf(text, "#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES,PART-HOLD-BACK=%.2f\n#EXT-X-PART-INF:PART-TARGET=%.2f\n", seconds(partHoldBack), seconds(partTarget))
 	}
@@ -100,7 +128,7 @@ func (p Playlist) Text(address func(name string) string) []byte {
 		text = fmt.Appendf(text, "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=%q\n", address(p.hint))
 	}
 	for _, r := range p.reports {
-		text = fmt.Appendf(text, "#EXT-X-RENDITION-REPORT:URI=%q,LAST-MSN=%d,LAST-PART=%d\n", r.rendition.Playlist(), r.newest.Number, r.newest.Part)
+		text = fmt.Appendf(text, "#EXT-X-RENDITION-REPORT:URI=%q,LAST-MSN=%d,LAST-PART=%d\n", r.rendition.Playlist()+"?"+r.query, r.newest.Number, r.newest.Part)
 	}
 	if p.Ended {
 		text = append(text, EndTag...)
@@ -125,8 +153,7 @@ func (e Entry) Append(text []byte, init string, address func(name string) string
 		if i == len(e.parts)-1 {
 			uri += e.query
 		}
-		// One frame can outlast the target if its sender pauses, and players refuse a playlist that says so.
-		text = fmt.Appendf(text, "#EXT-X-PART:DURATION=%.5f,URI=%q", seconds(min(part.length, partTarget)), uri)
+		text = fmt.Appendf(text, "#EXT-X-PART:DURATION=%.5f,URI=%q", seconds(part.length), uri)
 		if part.independent {
 			text = append(text, ",INDEPENDENT=YES"...)
 		}

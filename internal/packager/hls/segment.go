@@ -20,10 +20,6 @@ const (
 	targetDuration = 2 * slotLength
 	// MaxSegmentLength is the longest time in which one segment has frames.
 	MaxSegmentLength = targetDuration
-	// A part is closed once it is minPartLength long, or when its next sample would take it over partTarget.
-	// That makes five parts of 0.4 s from a group of 2 s at the usual frame rates. HLS wants 85% of the target or more.
-	minPartLength = 39 * media.Second / 100
-	partTarget    = 45 * media.Second / 100
 	// partHoldBack is how far behind the newest part a player stays. HLS recommends three times the target or more.
 	partHoldBack = 150 * media.Second / 100
 )
@@ -126,7 +122,7 @@ func IsCutShort(name string) bool { return strings.Contains(name, "-first") }
 // part is a piece of a segment that can be fetched before the segment is closed.
 type part struct {
 	name        string
-	length      media.Position
+	length      media.Position // as playlists state it
 	independent bool
 	data        []byte
 }

@@ -107,6 +107,7 @@ func (s *Stream) addPicture(frame *media.Frame) {
 	if s.firstPicture == 0 && sample.Key() {
 		s.firstPicture = sample.Position
 	}
+	t.captions.note(frame, sample.Data)
 	t.add(s.publication, s.source, sample, frame.AfterLoss)
 }
 

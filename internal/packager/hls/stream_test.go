@@ -68,7 +68,7 @@ func TestAPlaylistStartsAgainIfItsNumbersCannotContinue(t *testing.T) {
 		p.addAll(sent(5, 2*time.Second, 0, 10))
 		p.addAll(sent(ordinal, 2*time.Second, 11, 16))
 		cold.addAll(sent(ordinal, 2*time.Second, 11, 16))
-		if got, want := p.Playlist(mono.Start, 0, p.Lineage(0), 0).Text(ownName), cold.Playlist(mono.Start, 0, cold.Lineage(0), 0).Text(ownName); string(got) != string(want) {
+		if got, want := p.Playlist(mono.Start, 0, p.Lineage(0), 0).Text(ownName), cold.Playlist(mono.Start, 0, cold.Lineage(0), 0).Text(ownName); strings.Replace(string(got), p.Lineage(Opus), cold.Lineage(Opus), 1) != string(want) {
 			t.Errorf("with ordinal %d after 5:\n%s\nA packager that has had only that publication gives\n%s", ordinal, got, want)
 		}
 	}

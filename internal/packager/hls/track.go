@@ -2,6 +2,7 @@ package hls
 
 import (
 	"errors"
+	"slices"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
@@ -33,6 +34,10 @@ type track struct {
 	// skippedTo is the position of the latest frame that it could not take, while it waits for a keyframe. Otherwise it is zero.
 	skippedTo media.Position
 
+	captions Captions
+	init     *cmaf.Init // of its latest keyframe
+	changes  int        // of that, within its publication
+
 	lineages  lineages
 	changedAt mono.Time // of the first tick after its publication began; zero until then
 	number    int64     // of its latest segment
@@ -42,6 +47,15 @@ type track struct {
 func (t *track) add(publication media.Publication, source string, sample cmaf.Sample, afterLoss bool) {
 	if afterLoss {
 		t.finish()
+	}
+	if t.publication != publication.Name {
+		t.init, t.changes = nil, 0
+	}
+	if sample.Key() {
+		if t.init != nil && t.init.Name != sample.Init.Name {
+			t.changes++
+		}
+		t.init = sample.Init
 	}
 	switch {
 	case t.cutter != nil:
@@ -114,4 +128,9 @@ func (t *track) finish() {
 		t.quiet.finish()
 		t.quietTo, t.quiet = t.quiet.held.Position, nil
 	}
+}
+
+// isChanging reports whether its sender changes its initialisation section as a browser does, or has done so within the playlist.
+func (t *track) isChanging() bool {
+	return t.changes > 1 || t.changes == 1 && slices.ContainsFunc(t.window.listed(), func(s *Segment) bool { return s.Publication == t.publication && s.Init.Name != t.init.Name })
 }

@@ -140,3 +140,21 @@ func (w window) bitrate() (meter Bitrate) {
 	}
 	return meter
 }
+
+// frameRate returns the most frames a second that a whole segment has.
+func (w window) frameRate() (most float64) {
+	for _, segment := range w {
+		if segment.Data != nil {
+			most = max(most, FrameRate(len(segment.Frames), segment.End-segment.Start))
+		}
+	}
+	return most
+}
+
+// independent reports whether the sender makes a keyframe in every slot, and so begins every segment with one.
+func (w window) independent() bool {
+	const jitter = slotLength / 100
+	return !slices.ContainsFunc(w, func(s *Segment) bool {
+		return !s.isGap() && (!s.Independent || s.Rendition.IsVideo() && s.End-s.Start > slotLength+jitter && !slices.ContainsFunc(s.Frames[1:], func(f Frame) bool { return f.Key }))
+	})
+}

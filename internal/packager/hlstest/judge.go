@@ -33,6 +33,9 @@ func NewJudge(t testing.TB) *Judge {
 // Check takes a playlist, and a function that fetches files from the packager which served it.
 func (j *Judge) Check(packager string, p Playlist, fetch func(uri string) []byte) {
 	j.t.Helper()
+	if err := p.Breach(); err != nil {
+		j.t.Fatalf("%s breaks a rule: %v", packager, err)
+	}
 	for i, s := range p.Segments {
 		if s.URI != "" && (s.Seconds < 0 || math.Round(s.Seconds) > p.Target) || s.Time.IsZero() {
 			j.t.Fatalf("%s lists a segment of a wrong length, or without a time: %+v", packager, s)

@@ -12,6 +12,8 @@ import (
 type Playlist struct {
 	Segments           []Segment
 	Target, PartTarget float64 // seconds
+	HoldBack           float64
+	Reports            []string // their addresses
 	Hint               string
 	Ended              bool
 }
@@ -57,6 +59,10 @@ func Parse(text string) (p Playlist) {
 			p.Target = number(value)
 		case "#EXT-X-PART-INF":
 			p.PartTarget = number(attributes(value)["PART-TARGET"])
+		case "#EXT-X-SERVER-CONTROL":
+			p.HoldBack = number(attributes(value)["PART-HOLD-BACK"])
+		case "#EXT-X-RENDITION-REPORT":
+			p.Reports = append(p.Reports, attributes(value)["URI"])
 		case "#EXT-X-PRELOAD-HINT":
 			p.Hint = attributes(value)["URI"]
 		case "#EXT-X-ENDLIST":

@@ -19,6 +19,8 @@ type Sender struct {
 	Group        time.Duration
 	Height       int
 	PictureBytes int // zero for 100
+	// Dropped, if set, has the camera miss one picture in ten.
+	Dropped *rand.Rand
 	// Faults, if set, makes the sender pause, lose audio and answer keyframe requests.
 	Faults *rand.Rand
 }
@@ -36,6 +38,9 @@ func (s Sender) Frames(from, to media.Position) (frames []*media.Frame) {
 			if packet := synth.AppendAudio(nil, synth.Truth{Frame: uint32(audioAt / 90)}, 40); !befalls(50) {
 				frames = append(frames, &media.Frame{Track: media.Audio, Codec: media.Opus, Position: audioAt, Key: true, Publication: s.Publication, Payloads: [][]byte{packet}})
 			}
+		}
+		if s.Dropped != nil && at < keyAt && s.Dropped.IntN(10) == 0 {
+			continue
 		}
 		key := at >= keyAt || befalls(10*s.FrameRate)
 		units, _ := video.Encode(synth.Shot{Frame: uint32(at / 90), Key: key, Bytes: cmp.Or(s.PictureBytes, 100), At: (at - from).Duration()})

@@ -165,9 +165,20 @@ func (r *Recording) Offers() (offers []hls.Offer, err error) {
 		if err != nil {
 			return nil, err
 		}
-		offers = append(offers, hls.Offer{Rendition: rendition, Init: init, Bitrate: bitrateOf(segments)})
+		offers = append(offers, hls.Offer{Rendition: rendition, Init: init, Bitrate: bitrateOf(segments), FrameRate: r.frameRate(init, segments)})
 	}
 	return offers, nil
+}
+
+// frameRate returns that of a layer's first whole segment, or zero if that cannot be read.
+func (r *Recording) frameRate(init *cmaf.Init, segments []stored) float64 {
+	if init.Width == 0 {
+		return 0
+	}
+	first := segments[max(slices.IndexFunc(segments, func(s stored) bool { return s.made == "" && s.end-s.start >= media.Second }), 0)]
+	data, _ := os.ReadFile(filepath.Join(r.folder, first.name)) // a recording plays without its rate
+	samples, _ := init.Samples(data, first.start, first.end)
+	return hls.FrameRate(len(samples), first.end-first.start)
 }
 
 func bitrateOf(segments []stored) (bitrate hls.Bitrate) {
