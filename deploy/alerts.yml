@@ -115,6 +115,12 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.stream }}: {{ $labels.problem }}. `spillway status` says what to change."
+      - alert: SpillwayFeedInTrouble
+        expr: max by (state) (spillway_gateway_feeds{state=~"impaired|refused|lost"}) > 0
+        for: 15s
+        labels: {severity: warn}
+        annotations:
+          summary: "An encoder's feed at a gateway is {{ $labels.state }}. `spillway status` says which, and what to change."
       - alert: SpillwaySenderLosingFrames
         expr: rate(spillway_sender_skipped_frames_total[1m]) > 1 and on (instance, stream, priority) max_over_time(spillway_sender_on_air[1m]) == 1
         labels: {severity: page}

@@ -21,6 +21,19 @@ tests:
           - exp_labels: {severity: page, instance: c}
             exp_annotations: {summary: "A recording on c has lost frames, or its disk is full, failing or too slow."}
 
+  - name: a refused feed warns once for all origins, and a converted one does not
+    interval: 5s
+    input_series:
+      - {series: 'spillway_gateway_feeds{instance="a", state="refused"}', values: 0x2 1x10}
+      - {series: 'spillway_gateway_feeds{instance="b", state="refused"}', values: 0x2 1x10}
+      - {series: 'spillway_gateway_feeds{instance="a", state="converting"}', values: 1x12}
+    alert_rule_test:
+      - alertname: SpillwayFeedInTrouble
+        eval_time: 40s
+        exp_alerts:
+          - exp_labels: {severity: warn, state: refused}
+            exp_annotations: {summary: "An encoder's feed at a gateway is refused. `spillway status` says which, and what to change."}
+
   - name: an edge to which no viewer connects pages
     interval: 5s
     input_series:

@@ -179,6 +179,11 @@ func sendersOf(t *testing.T) []status.Sender {
 
 func sendersAt(t *testing.T, admin string) []status.Sender {
 	t.Helper()
+	return fleetAt(t, admin).Senders
+}
+
+func fleetAt(t *testing.T, admin string) (view status.Fleet) {
+	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, admin+"/fleet.json", nil)
@@ -190,11 +195,10 @@ func sendersAt(t *testing.T, admin string) []status.Sender {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	var view status.Fleet
 	if err := json.NewDecoder(response.Body).Decode(&view); err != nil {
 		t.Fatal(err)
 	}
-	return view.Senders
+	return view
 }
 
 func wantWarning(t *testing.T, text string) {

@@ -15,6 +15,7 @@ import (
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/ops/status"
 )
 
 // usualX264 has what OBS and ffmpeg send unless they are told otherwise: B-frames, and a keyframe every 250 pictures.
@@ -32,6 +33,20 @@ func wantPlayable(t *testing.T, pictures []client.Frame) {
 	keys := slices.DeleteFunc(slices.Clone(pictures), func(f client.Frame) bool { return !f.Key })
 	if gaps := gapsIn(append(keys, pictures[len(pictures)-1]), 90_000, 2100*time.Millisecond); len(gaps) > 0 {
 		t.Errorf("keyframes are %v apart", gaps)
+	}
+}
+
+// awaitFeed waits until the operator sees a stream's feed in a state, with some words.
+func awaitFeed(t *testing.T, stream string, state status.FeedState, words string) {
+	t.Helper()
+	var feeds []status.Feed
+	if !eventually(patience, func() bool {
+		feeds = fleetAt(t, fleet.Role("edge")[0].Admin).Feeds
+		return slices.ContainsFunc(feeds, func(f status.Feed) bool {
+			return f.Stream == stream && f.State == state && strings.Contains(f.Detail, words)
+		})
+	}) {
+		t.Fatalf("the operator sees %+v, and not %s as %s with %q", feeds, stream, state, words)
 	}
 }
 
@@ -57,7 +72,7 @@ func TestIngestConvertsWhatBrowsersCouldNotPlay(t *testing.T) {
 			if shape := feed.ShapeOf(feed.H264, pictures[0].Data); shape.Width != c.width || shape.Height != 180 || !shape.SquarePixels() {
 				t.Errorf("the picture is %+v", shape)
 			}
-			g.awaitOutput(t, "the video is converted, since it "+c.because)
+			awaitFeed(t, streamOf(t), status.FeedConverting, "the video is converted, since it "+c.because)
 		})
 	}
 }
@@ -88,14 +103,15 @@ func TestIngestBoundsItsConversions(t *testing.T) {
 	const large = "-re -f lavfi -i smptebars=s=1280x720:r=30 -re -f lavfi -i sine=r=48000 -c:a aac "
 	first := publish(t, g.ffmpeg("rtmp", target(t), large+usualX264))
 	wantHeights(t, 360)
-	g.awaitOutput(t, "the video is converted to 360 lines, since the gateway cannot keep up with 720")
+	awaitFeed(t, streamOf(t), status.FeedImpaired, "the video is converted to 360 lines, since the gateway cannot keep up with 720")
 	other := strings.Replace(target(t), "?", "-2?", 1)
 	if output, _ := g.ffmpeg("rtmp", other, large+usualX264+"-t 10").CombinedOutput(); !strings.Contains(string(output), "too few cores") {
 		t.Errorf("an encoder for which no cores are left was told: %s", output)
 	}
+	awaitFeed(t, streamOf(t)+"-2", status.FeedRefused, "set the encoder's B-frames to 0")
 	t.Run("playable-without-cores", func(t *testing.T) {
 		publish(t, g.ffmpeg("rtmp", target(t), large+plainH264+"-g 120"))
-		g.awaitOutput(t, "set a keyframe every 2 s. The gateway cannot convert it")
+		awaitFeed(t, streamOf(t), status.FeedImpaired, "set a keyframe every 2 s. The gateway cannot convert it")
 		pictures, _ := take(t, join(t), time.Second)
 		decode(t, pictures)
 	})
@@ -156,4 +172,12 @@ exec ffmpeg "$@"
 			}
 		})
 	}
+}
+
+func TestIngestSaysWhenItsFFmpegKeepsFailing(t *testing.T) {
+	t.Parallel()
+	broken := filepath.Join(t.TempDir(), "ffmpeg")
+	testkit.Must(0, os.WriteFile(broken, []byte("#!/bin/sh\ncase \"$*\" in *pipe:0*libx264*) echo out of memory >&2; exit 1 ;; esac\nexec ffmpeg \"$@\"\n"), 0o700))
+	run(t, startGateway(t, door(), "--ffmpeg", broken).ffmpeg("rtmp", target(t), liveInputs+usualX264+"-g 30 -c:a aac"))
+	awaitFeed(t, streamOf(t), status.FeedImpaired, "out of memory")
 }

@@ -34,6 +34,7 @@ type encoder struct {
 	address
 	life     context.Context
 	end      context.CancelCauseFunc
+	ended    chan error    // takes the cause of its end, for its reporter
 	released chan struct{} // closed once its slot is free
 	heardAt  atomic.Int64  // a mono.Time: when it was admitted, or its latest packet came
 	buffered atomic.Value  // its source, if that is a feed.Buffered
@@ -42,7 +43,7 @@ type encoder struct {
 }
 
 func newEncoder(ctx context.Context, a address) *encoder {
-	e := &encoder{address: a, released: make(chan struct{})}
+	e := &encoder{address: a, released: make(chan struct{}), ended: make(chan error, 1)}
 	e.life, e.end = context.WithCancelCause(ctx)
 	e.heardAt.Store(int64(mono.Now()))
 	return e

@@ -26,6 +26,7 @@ import (
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/ingest/rtmp"
 	"spillway.example/spillway/internal/ingest/srt"
+	"spillway.example/spillway/internal/ops/status"
 )
 
 const (
@@ -39,6 +40,7 @@ var errStopping = signal.Refuse(signal.Draining, "the gateway is stopping")
 
 // Gateway is a running gateway.
 type Gateway struct {
+	name      string // for the fleet
 	urls      []string
 	log       *slog.Logger
 	refusals  *rate.Limiter // of the log's lines
@@ -70,7 +72,7 @@ func Start(ctx context.Context, config Config, log *slog.Logger) (*Gateway, erro
 		return nil, err
 	}
 	g := newGateway(config, tools, log)
-	g.shortcuts = shortcuts
+	g.shortcuts, g.name = shortcuts, config.name()
 	err = errors.Join(g.listenRTMP("rtmp", config.RTMP, nil), g.listenRTMP("rtmps", config.RTMPS, config.TLS), g.listenSRT(config, portFeed{listen: config.SRT}))
 	for _, port := range shortcuts.ports {
 		err = errors.Join(err, g.listenSRT(config, port))
@@ -160,7 +162,7 @@ func (g *Gateway) acceptAll(closeListener func(), accept func() (net.Addr, hands
 		for g.life.Err() == nil {
 			from, shake, err := accept()
 			if err == nil {
-				g.running.Go(func() { g.serve(g.log.With("from", from.String()), shake) })
+				g.running.Go(func() { g.serve(from.String(), shake) })
 			} else if g.life.Err() == nil {
 				g.logRefusal(g.log, err)
 				time.Sleep(acceptPause)
@@ -170,14 +172,15 @@ func (g *Gateway) acceptAll(closeListener func(), accept func() (net.Addr, hands
 }
 
 // serve sees one caller through, from its handshake to the end of its feed.
-func (g *Gateway) serve(log *slog.Logger, shake handshake) {
+func (g *Gateway) serve(from string, shake handshake) {
+	log := g.log.With("from", from)
 	var call feed.Call
 	var admitted *encoder
 	err := survive(log, func() (err error) {
 		ctx, leave := g.callers.enter(g.life)
 		defer leave()
 		if call, err = shake(ctx); err == nil {
-			admitted, err = g.admit(ctx, call.Address())
+			admitted, err = g.admit(ctx, from, call.Address())
 		}
 		return err
 	})
@@ -186,6 +189,7 @@ func (g *Gateway) serve(log *slog.Logger, shake handshake) {
 	} else {
 		err = survive(log, func() error { return admitted.run(call, g.doors, g.tools, log) })
 		g.feeds.release(admitted)
+		admitted.ended <- err
 		if log = log.With("stream", admitted.stream.String()); errors.Is(err, io.EOF) {
 			log.Info("the encoder has hung up")
 			err = nil
@@ -202,7 +206,7 @@ func (g *Gateway) serve(log *slog.Logger, shake handshake) {
 }
 
 // admit checks a caller's address and token, and gives it its stream's slot.
-func (g *Gateway) admit(ctx context.Context, text string) (*encoder, error) {
+func (g *Gateway) admit(ctx context.Context, from, text string) (*encoder, error) {
 	address, err := parseAddress(g.shortcuts.expand(text), g.defaults)
 	if err != nil {
 		return nil, err
@@ -211,8 +215,11 @@ func (g *Gateway) admit(ctx context.Context, text string) (*encoder, error) {
 		return nil, fmt.Errorf("%v: %w", address.stream, err)
 	}
 	e := newEncoder(g.life, address)
-	if err := g.feeds.claim(ctx, e); err != nil {
+	err = g.feeds.claim(ctx, e)
+	r := &reporter{doors: g.doors, of: e, report: status.FeedReport{Gateway: g.name, Encoder: from, Priority: e.priority}}
+	if g.running.Go(func() { r.run(g.life) }); err != nil {
 		e.end(err)
+		e.ended <- err
 		return nil, fmt.Errorf("%v: %w", address.stream, err)
 	}
 	return e, nil

@@ -110,7 +110,7 @@ func (w *world) call(address string, options ...func(*caller)) *caller {
 	for _, option := range options {
 		option(c)
 	}
-	w.running.Go(func() { w.serve(w.log, func(context.Context) (feed.Call, error) { return c, nil }) })
+	w.running.Go(func() { w.serve("", func(context.Context) (feed.Call, error) { return c, nil }) })
 	return c
 }
 
@@ -197,7 +197,7 @@ func TestIdleCallersCannotLockAnEncoderOut(t *testing.T) {
 		old := w.call("cup/game?token=good", stallsAt(time.Second))
 		old.want(t, time.Second, "")
 		for range 2 * maxCallers {
-			go w.serve(w.log, func(ctx context.Context) (feed.Call, error) {
+			go w.serve("", func(ctx context.Context) (feed.Call, error) {
 				<-ctx.Done()
 				gone <- true
 				return nil, ctx.Err()
@@ -302,7 +302,7 @@ func TestAnEncoderKeepsItsPlaceWhileItsPacketsAreInTheBuffer(t *testing.T) {
 		w := newWorld(t, Config{Doors: []string{"http://door"}, MaxFeeds: 2})
 		holder := &caller{address: "cup/game?token=good", tracks: []feed.Track{{Codec: feed.Opus}}, interrupted: make(chan struct{}), ended: make(chan *signal.Refusal, 1)}
 		stallsAt(-1)(holder)
-		w.running.Go(func() { w.serve(w.log, func(context.Context) (feed.Call, error) { return delayed{holder}, nil }) })
+		w.running.Go(func() { w.serve("", func(context.Context) (feed.Call, error) { return delayed{holder}, nil }) })
 		holder.want(t, time.Second, "")
 		w.call(holder.address).want(t, 2*time.Second, "another encoder is sending")
 	})

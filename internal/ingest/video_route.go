@@ -58,6 +58,7 @@ type videoRoute struct {
 	from      time.Duration // the PTS at which the converter takes over
 	lines     int           // the height that it makes
 	mostLines int           // that this machine has not failed at
+	failing   bool          // its ffmpeg keeps being replaced
 	share     float64       // of the cores
 }
 
@@ -89,6 +90,10 @@ func (v *videoRoute) write(picture feed.Packet) error {
 	case v.treatment == passing: // it has proved too slow
 		v.stopConverting()
 	case converter.Stranded() <= keyframeTimeout:
+		if failing := converter.Trouble() != nil; failing != v.failing {
+			v.failing = failing
+			v.describe()
+		}
 	case converter.LostAgain():
 		return errKeyframesLost
 	default:
@@ -251,14 +256,11 @@ func (v *videoRoute) resize() {
 
 // relieve gives a machine that has not kept up less to do. Playable video goes back to passing untouched.
 func (v *videoRoute) relieve() {
-	failed := v.lines
-	if v.mostLines = fewer(failed); v.flaw != nil && v.flaw.playable && v.out.setCodec(v.layer, carried[v.track.Codec]) {
+	if v.mostLines = fewer(v.lines); v.flaw != nil && v.flaw.playable && v.out.setCodec(v.layer, carried[v.track.Codec]) {
 		v.treatment = passing
 		return
 	}
-	if v.resize(); v.lines == failed {
-		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the gateway's machine does not keep up with converting the video even to %d lines, so it freezes: %s", failed, v.remedy())})
-	}
+	v.resize()
 }
 
 func (v *videoRoute) stopConverting() {
@@ -276,9 +278,11 @@ func (v *videoRoute) remedy() string {
 	return "give the gateway more cores, or " + v.flaw.remedy
 }
 
-// describe says why the video is converted, and whether it is smaller than it should be.
+// describe says why the video is converted, and whether that falls short.
 func (v *videoRoute) describe() {
-	switch {
+	switch trouble := v.converter.Trouble(); {
+	case trouble != nil:
+		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video freezes, since converting it to %d lines keeps failing: %s (ffmpeg: %v)", v.lines, v.remedy(), trouble)})
 	case v.lines < v.fullLines():
 		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video is converted to %d lines, since the gateway cannot keep up with %d: %s", v.lines, v.fullLines(), v.remedy())})
 	case v.flaw != nil:

@@ -105,6 +105,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	}
 	if n.origin != nil {
 		s.origin(n.origin.Stats())
+		s.feeds(n.feeds.Feeds(time.Now()))
 	}
 }
 

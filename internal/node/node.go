@@ -30,6 +30,7 @@ import (
 	"spillway.example/spillway/internal/control/seals"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ops/gateways"
 	"spillway.example/spillway/internal/ops/hostcheck"
 	"spillway.example/spillway/internal/ops/orders"
 	"spillway.example/spillway/internal/ops/webhook"
@@ -61,6 +62,7 @@ type Node struct {
 	inherited   inheritedSignOffs
 	savedOrders *replica.Set[orders.Order]
 	webhooks    *webhook.Service // nil unless it is an origin
+	feeds       gateways.Board
 	door        *frontdoor.Door
 	holders     *frontdoor.Holders
 	joins       *admission.Queue           // the door and the edge share it
@@ -125,7 +127,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{
-		n.listen, n.lockState, n.openTokenKeys, n.askCard, n.openRings, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.readOrders, n.acceptSignOffs, n.startRoles, n.openWebhooks,
+		n.listen, n.lockState, n.openTokenKeys, n.askCard, n.openRings, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.readOrders, n.acceptSignOffs, n.startRoles, n.listenToGateways, n.openWebhooks,
 		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.startMessages,
 		n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
 	} {
@@ -223,7 +225,7 @@ func (n *Node) serve() error {
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Proxied: p.URL != "", Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
 		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Homes: n.homes.sample, Unaccounted: n.unaccounted, FedAt: n.loads().FedAt, Draining: n.drain.begun.Load, Log: n.log,
-		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Cores: n.machine.Host.Cores(), Packager: n.hlsHandler(), Messages: n.messages, Reports: &n.register,
+		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Cores: n.machine.Host.Cores(), Packager: n.hlsHandler(), Messages: n.messages, Reports: &n.register, Feeds: &n.feeds,
 		Refused: func(broadcast string, reason signal.Reason) { n.register.Refuse(mono.Now(), broadcast, reason) },
 	})
 	operators := n.operators(tokens)

@@ -115,6 +115,7 @@ func (n *Node) report() status.Node {
 	if n.packager != nil {
 		report.Ordered = n.packager.Ordered()
 	}
+	report.Feeds = n.feeds.Feeds(time.Now())
 	report.Absent = len(n.fleet.View().Absent)
 	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle() && n.drain.counted.Load()
 	return report

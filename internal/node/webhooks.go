@@ -43,7 +43,7 @@ func (n *Node) openWebhooks() error {
 		return fmt.Errorf("--webhook needs a directory for unsent events; give --state-dir: %w", err)
 	}
 	n.webhooks, err = webhook.New(webhook.Config{
-		Peers: n.peers(), Fleet: n.fleet, Deposits: deposits, URL: n.plan.Webhook, Ring: n.ring, StatePath: path, FormerPath: n.formerWebhooksPath(),
+		Peers: n.peers(), Fleet: n.fleet, Deposits: deposits, Feeds: &n.feeds, URL: n.plan.Webhook, Ring: n.ring, StatePath: path, FormerPath: n.formerWebhooksPath(),
 		PanelPath: n.plan.statePath(panelFile), Senders: n.reportSenders, KnowsFleet: n.knowsEveryOrigin, Host: n.machine.Host, Log: n.log,
 	})
 	if err != nil {

@@ -22,6 +22,7 @@ import (
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/ops/gateways"
 	"spillway.example/spillway/web"
 )
 
@@ -47,8 +48,9 @@ type Config struct {
 	HasFleetsSecret func() bool // whether the node is known to have the secret that its fleet signs with
 	MayLackMembers  func() bool // whether nodes may be running that Members does not name
 	Messages        *messages.Service
-	Packager        Packager // nil unless the node is one
-	Reports         Reports  // nil if it takes none
+	Packager        Packager        // nil unless the node is one
+	Reports         Reports         // nil if it takes none
+	Feeds           *gateways.Board // likewise
 	Log             *slog.Logger
 
 	// Refused, if it is set, is told of each refused viewer who had a right to watch the broadcast.
@@ -96,6 +98,7 @@ func New(config Config) *Door {
 	d.route("/streams/{broadcast}/{pass}", resource{http.MethodGet: d.listShared})
 	d.routeHLS()
 	d.routeReports()
+	d.routeFeeds()
 	d.mux.HandleFunc("GET /readyz", d.ready)
 	web.MountPublic(d.mux)
 	d.mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {

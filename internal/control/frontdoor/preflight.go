@@ -16,6 +16,7 @@ const whepExtension = "urn:spillway:whep:session"
 func (d *Door) checkSender(w http.ResponseWriter, r *http.Request) error {
 	if r.URL.Query().Has("check") {
 		if err := d.mayPublish(r); err != nil {
+			d.noteBadToken(r, err)
 			return err
 		}
 		w.Header().Set("Spillway-Origins", strconv.Itoa(len(d.config.Members().WithRole(fleet.Origin))))

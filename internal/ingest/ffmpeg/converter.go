@@ -55,6 +55,7 @@ type Converter struct {
 
 	pause     time.Duration // after the next failure
 	restUntil time.Time
+	failure   error // the latest
 }
 
 // probe is a packet whose way through the child is being timed.
@@ -179,7 +180,16 @@ func (c *Converter) fail(now time.Time, err error) {
 		c.pause = 0
 	}
 	c.log.Error("ffmpeg has failed, and will be started again", "error", err, "after", c.pause)
+	c.failure = err
 	c.restUntil, c.pause = now.Add(c.pause), min(max(2*c.pause, firstPause), maxPause)
+}
+
+// Trouble returns why several children in a row have failed, until one has run steadily.
+func (c *Converter) Trouble() error {
+	if c.pause <= firstPause || c.child != nil && time.Since(c.startedAt) > steadyTime {
+		return nil
+	}
+	return c.failure
 }
 
 // Close ends the child, and returns once nothing more is emitted.

@@ -19,7 +19,7 @@ type Rows struct {
 	All  bool   `help:"List every node and stream, however many there are."`
 }
 
-// row is a node or a sender.
+// row is a node, a sender or a feed.
 type row interface {
 	writeRow(io.Writer)
 	// urgency is higher for one that an operator needs to see sooner.

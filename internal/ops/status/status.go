@@ -42,6 +42,7 @@ type Fleet struct {
 	Totals  Audience  `json:"totals"`
 	Senders []Sender  `json:"senders"`
 	Nodes   []Node    `json:"nodes"` // origins, relays, edges, doors; each by name
+	Feeds   []Feed    `json:"feeds"` // of the ingest gateways, by gateway
 	// Broadcasts have the largest audience first. CountedBy is the origin that has added them up, and is empty if none has answered.
 	Broadcasts []audience.Broadcast `json:"broadcasts"`
 	CountedBy  string               `json:"counted_by"`
@@ -88,6 +89,8 @@ type Node struct {
 	Warnings         []string     `json:"warnings"` // about its host and its files
 	Absent           int          `json:"absent"`   // members that it knows of and gossip has given up
 	Revocations      Revocations  `json:"revocations"`
+	// Feeds are those that it has heard of. The fleet view has them in one list instead.
+	Feeds []Feed `json:"feeds,omitempty"`
 	// StrandedByRestart says that too few voters run for it to learn again who is revoked.
 	StrandedByRestart bool `json:"stranded_by_restart,omitempty"`
 }

@@ -16,7 +16,7 @@ func Sum(now time.Time, self string, nodes []Node) Fleet {
 	})
 	fleet := Fleet{Time: now, Self: self, Nodes: nodes, Senders: []Sender{}, SurvivedDeaths: survivedDeaths(nodes)}
 	fleet.Releases, fleet.ProtocolsInUse = releasesOf(nodes), protocolsInUse(nodes)
-	fleet.ZoneLosses = zoneLosses(nodes)
+	fleet.ZoneLosses, fleet.Feeds = zoneLosses(nodes), takeFeeds(nodes)
 	warnOfSharedOrigins(nodes)
 	fleet.Totals.Refusals = map[signal.Reason]uint64{}
 	for _, node := range nodes {

@@ -26,6 +26,9 @@ func (f Fleet) WriteRows(out io.Writer, rows Rows) error {
 	f.writeBroadcasts(w)
 	writeRows(w, f.Nodes, rows, "NODE\tROLE\tZONE\tSTATE\tVIEWERS\tCHILDREN\tREQUESTS\tPARENTS (state, round trip, repairs)", "nodes")
 	writeRows(w, f.Senders, rows, "STREAM\tHOLDER\tADDRESS\tORIGIN\tSTATE\tCODEC\tREQUESTS\tPASSED\tREPAIRS\tLAYERS", "senders")
+	if len(f.Feeds) > 0 {
+		writeRows(w, f.Feeds, rows, "GATEWAY\tSTREAM\tENCODER\tSTATE\tBITRATE\tLOSSES\tDETAIL", "feeds")
+	}
 	f.writeTakeovers(w)
 	f.writeWarnings(w)
 	return w.Flush()

@@ -112,6 +112,7 @@ type Data struct {
 	Reason    Reason `json:"reason,omitempty"`
 
 	Recording *Recording `json:"recording,omitempty"`
+	Feed      *Feed      `json:"feed,omitempty"`
 }
 
 func (e Event) payload() Payload {

@@ -18,6 +18,7 @@ import (
 	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/ops/gateways"
 )
 
 const (
@@ -37,7 +38,8 @@ type Config struct {
 	peers.Peers
 	Fleet      Fleet
 	Deposits   *replica.Set[Deposit] // as OpenDeposits has given them
-	URL        string                // empty if this origin only reports its senders to the others
+	Feeds      *gateways.Board
+	URL        string // empty if this origin only reports its senders to the others
 	Ring       *secret.Ring
 	StatePath  string // empty if it keeps nothing on disk
 	FormerPath string // where it kept its state before, or empty
@@ -76,6 +78,7 @@ type Service struct {
 	posting     int
 	pausedUntil time.Time            // at the receiver's wish
 	delivered   map[string]time.Time // by ID
+	notices     map[string]*notice   // by ID
 	stats       Stats
 }
 
@@ -98,7 +101,7 @@ func (s Stats) Withheld() int {
 
 // New reads what an earlier process has left, and makes the origin answer the others.
 func New(config Config) (*Service, error) {
-	s := &Service{config: config, client: newClient(config.Host), delivered: map[string]time.Time{}, deposited: map[string]uint64{}, roundAt: time.Now(), ranAt: time.Now()}
+	s := &Service{config: config, client: newClient(config.Host), delivered: map[string]time.Time{}, deposited: map[string]uint64{}, notices: map[string]*notice{}, roundAt: time.Now(), ranAt: time.Now()}
 	if config.URL != "" {
 		s.receiver, s.file = eventID(config.URL), statefile.File[[]History]{Path: config.StatePath, Version: fileVersion}
 		s.former.file = statefile.File[storedPanel]{Path: config.PanelPath, Version: 1}
@@ -185,6 +188,7 @@ func (s *Service) round(ctx context.Context) {
 			s.stored = 0
 		}
 		s.startDue(ctx)
+		s.startNotices(ctx, delivered)
 	})
 }
 

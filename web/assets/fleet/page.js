@@ -1,6 +1,7 @@
 import { byId, html, setAttributes, setText } from '../common/dom.js';
 import { Refusal } from '../common/refusal.js';
 import * as broadcasts from './broadcasts.js';
+import * as feeds from './feeds.js';
 import { Model } from './model.js';
 import * as panels from './panels.js';
 import { patch } from './patch.js';
@@ -102,6 +103,7 @@ function showFigures(shown, fleet) {
   fill('readiness', [...panels.readiness(shown.nodes), ...panels.releases(fleet)]);
   fill('warnings', panels.warnings(shown.warnings));
   showSenders();
+  fill('feeds', feeds.list(fleet.feeds ?? []));
   fill('requests', panels.requests(shown));
   fill('repairs', panels.repairs(shown.repairs));
   fill('refusals', panels.refusals(shown.refusals));

@@ -10,6 +10,7 @@
  * @property {number} survived_deaths
  * @property {Sender[] | null} senders
  * @property {Report[]} nodes
+ * @property {import('./feeds.js').Feed[]} [feeds]
  * @property {{version: string, protocol: string, nodes: string[]}[] | null} releases
  * @property {number[] | null} protocols_in_use
  */
