@@ -41,7 +41,7 @@ var layers = []struct {
 }{
 	{shared, `internal/base/mono internal/base/hold internal/base/prefetch internal/base/pressure internal/base/stack internal/base/hugepages internal/base/host internal/media internal/base/mailbox internal/base/structmap internal/base/statefile internal/base/recent internal/base/ntp internal/media/repair internal/media/timed internal/control/protocol internal/control/framing internal/control/signal
 		internal/media/codec/cut internal/media/codec/levels internal/media/codec/h264/slicedata internal/media/codec/h264 internal/media/codec/h265 internal/media/codec/vp8 internal/media/codec/av1 internal/media/codec/opus internal/media/codec internal/media/assemble
-		internal/rtc/gcm internal/rtc/sdp internal/rtc/bulletin internal/rtc/xdp/standin internal/rtc/xdp internal/rtc/udp internal/rtc/transport internal/control/secret internal/control/token internal/ops/audience internal/ops/status internal/ops/launch internal/ops/cli internal/ops/logqueue
+		internal/rtc/gcm internal/rtc/handshake internal/rtc/sdp internal/rtc/bulletin internal/rtc/xdp/standin internal/rtc/xdp internal/rtc/udp internal/rtc/transport internal/control/secret internal/control/token internal/ops/audience internal/ops/status internal/ops/launch internal/ops/cli internal/ops/logqueue
 		internal/ingest/feed internal/ingest/mpegts internal/ingest/ffmpeg`},
 	{server, `internal/rtc/offer internal/origin/keyframe internal/origin/permit internal/origin/timeline internal/edge/lease internal/edge/meter internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/playout internal/control/affinity
 		internal/edge/backup/budget internal/edge/backup/message internal/edge/backup/arbiter internal/edge/backup/loop internal/edge/backup/peer internal/edge/backup/choice internal/edge/backup/owner internal/edge/backup/standby internal/edge/backup
@@ -82,7 +82,7 @@ func TestDependenciesRunOneWay(t *testing.T) {
 
 // The state machines take the time and packets as arguments, which is what lets a fleet run in virtual time.
 func TestStateMachinesDoNoIO(t *testing.T) {
-	machines := strings.Fields(`internal/packager/cmaf internal/packager/hls internal/media/repair internal/media/assemble internal/origin/keyframe internal/origin/permit internal/origin/timeline
+	machines := strings.Fields(`internal/rtc/handshake internal/packager/cmaf internal/packager/hls internal/media/repair internal/media/assemble internal/origin/keyframe internal/origin/permit internal/origin/timeline
 		internal/edge/lease internal/edge/backup/arbiter internal/edge/meter internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/playout internal/edge/overload internal/edge/source internal/edge/liveness internal/edge/outlier internal/edge/balance internal/cascade/wire internal/cascade/bundle internal/cascade/parity internal/cascade/trail internal/cascade/topology internal/cascade/hop internal/cascade/catalog internal/cascade/directory internal/cascade/splice internal/cascade/feed internal/cascade/loads
 		internal/cascade/upstream internal/cascade/downstream internal/cascade/health internal/cascade/election internal/cascade/tree`)
 	forbidden := []string{"net", "net/http", "os", "syscall", "context", module + "internal/rtc/udp", module + "internal/rtc/transport"}

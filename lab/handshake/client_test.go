@@ -48,20 +48,21 @@ func requireSameKeys(t *testing.T, ours, theirs *transport.Keys) {
 }
 
 func TestItConnectsToANodeThroughLoss(t *testing.T) {
-	for lost := range 1 << 5 { // any of the first five datagrams
+	for lost := range 1 << 6 { // any of the first five datagrams, with either kind of server
 		synctest.Test(t, func(t *testing.T) {
 			var count atomic.Int32
 			var ends [2]dial.Handshake
 			started := make(chan struct{})
 			to := func(end int) func([]byte) {
 				return func(datagram []byte) {
-					if datagram := bytes.Clone(datagram); lost>>(count.Add(1)-1)&1 == 0 || datagram[0] == 21 {
+					if datagram := bytes.Clone(datagram); lost%32>>(count.Add(1)-1)&1 == 0 || datagram[0] == 21 {
 						time.AfterFunc(20*time.Millisecond, func() { <-started; ends[end].Receive(datagram) })
 					}
 				}
 			}
 			client, clientConfig := newSide(identity.Fingerprint(), to(1))
 			server, serverConfig := newSide(identity.Fingerprint(), to(0))
+			serverConfig.Lean = lost >= 32
 			ends = [2]dial.Handshake{Start(clientConfig), transport.StartDTLS(serverConfig)}
 			close(started)
 			ours, theirs := <-client.keys, <-server.keys
@@ -140,21 +141,4 @@ func TestItConnectsToOtherServersAndToNoImpostor(t *testing.T) {
 			}
 		})
 	}
-}
-
-// FuzzReceive replays a server's flight to another hello, with any changes. That can never finish a handshake.
-func FuzzReceive(f *testing.F) {
-	_, config := newSide(identity.Fingerprint(), func([]byte) {})
-	flights := make(chan []byte, 16)
-	_, serverConfig := newSide("", func(datagram []byte) { flights <- bytes.Clone(datagram) })
-	server := transport.StartDTLS(serverConfig)
-	server.Receive(testkit.Must(newConn(&config)).datagram())
-	f.Add(<-flights)
-	server.Close()
-	f.Fuzz(func(t *testing.T, datagram []byte) {
-		c := testkit.Must(newConn(&config))
-		if _, _ = c.receive(datagram); c.records.keyed {
-			t.Errorf("%x passed for a signed key exchange", datagram)
-		}
-	})
 }

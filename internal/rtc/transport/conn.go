@@ -143,7 +143,7 @@ func (c *Conn) dtlsConfig() DTLSConfig {
 	s := c.session
 	return DTLSConfig{
 		Client: s.remote.Passive, Sparing: s.remote.Sends, Identity: s.endpoint.identity, RemoteFingerprint: s.remote.Fingerprint,
-		Brittle: s.remote.Brittle, Turns: s.remote.Turns,
+		Lean: !s.remote.Passive && !s.remote.Sends, Brittle: s.remote.Brittle, Turns: s.remote.Turns,
 		Send: func(datagram []byte) {
 			c.shared.Load().write(c.shard().socket, datagram)
 			c.shard().throttle.aside.Add(1)

@@ -38,7 +38,7 @@ type DTLS struct {
 
 	mu      sync.Mutex
 	live    *liveHandshake // nil once Pion's connection is gone
-	state   *dtls.State    // set if the handshake has succeeded
+	state   association    // set if the handshake has succeeded
 	closed  bool
 	held    bool // our last flight may not leave yet
 	goodbye []byte
@@ -47,6 +47,14 @@ type DTLS struct {
 	last    lastFlight
 	alerts  *pipe // the peer's sealed alerts, while any wait to be verified
 	later   *pipe // those of them that came after the first, and perhaps too late
+}
+
+// association is a handshake that has succeeded.
+type association interface {
+	// MarshalBinary writes it as a dtls.State does.
+	MarshalBinary() ([]byte, error)
+	// endedBy reports whether one of the sealed alerts in a pipe is the peer's goodbye.
+	endedBy(alerts *pipe, config *DTLSConfig) bool
 }
 
 // liveHandshake is what a DTLS needs only while it has Pion's connection.
@@ -93,7 +101,11 @@ func (d *DTLS) startLocked() {
 func (d *DTLS) run(live *liveHandshake) {
 	live.pipe.takeTurn()
 	stack.Reserve()
-	keys, err := d.handshake(live)
+	shake := d.shakeByPion
+	if d.config.Lean {
+		shake = d.shakeLean
+	}
+	keys, err := shake(live)
 	_ = live.pipe.Close()
 	d.mu.Lock()
 	d.live = nil
@@ -110,8 +122,8 @@ func (d *DTLS) run(live *liveHandshake) {
 	}
 }
 
-// handshake takes Pion's connection through its whole life.
-func (d *DTLS) handshake(live *liveHandshake) (*Keys, error) {
+// shakeByPion takes Pion's connection through its whole life.
+func (d *DTLS) shakeByPion(live *liveHandshake) (*Keys, error) {
 	if err := context.Cause(live.ctx); err != nil {
 		return nil, err
 	}
@@ -137,7 +149,7 @@ func (d *DTLS) handshake(live *liveHandshake) (*Keys, error) {
 	}
 	state.PeerCertificates = nil // they have been checked
 	d.mu.Lock()
-	d.state = &state
+	d.state = pionState{&state}
 	d.mu.Unlock()
 	return NewKeys(&state, profile, d.config.Client)
 }
@@ -250,15 +262,11 @@ func (d *DTLS) holdAlert(datagram []byte) {
 	d.alerts.receive(datagram)
 }
 
-// verifyAlerts revives the connection for a moment, to learn whether an alert is the peer's.
-// Nothing that the revived connection writes is sent, so no nonce is used twice on the wire.
+// verifyAlerts learns whether an alert is the peer's.
 func (d *DTLS) verifyAlerts(p *pipe) {
-	ended := false
-	if conn, err := dtls.ResumeWithOptions(d.state, p, pipeAddr, d.config.options()...); err == nil {
-		if ended = endsWithin(conn, verifyWithin); ended {
-			d.config.PeerClosed()
-		}
-		_ = conn.Close()
+	ended := d.state.endedBy(p, &d.config)
+	if ended {
+		d.config.PeerClosed()
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -270,9 +278,17 @@ func (d *DTLS) verifyAlerts(p *pipe) {
 	}
 }
 
-// endsWithin reads a connection, and reports whether the peer closed it in time.
-func endsWithin(conn *dtls.Conn, limit time.Duration) bool {
-	end := time.Now().Add(limit)
+// pionState is the association of Pion's connection, or of any handshake that another edge has made.
+type pionState struct{ *dtls.State }
+
+// endedBy revives the connection for a moment. Nothing that it writes is sent, so no nonce is used twice on the wire.
+func (s pionState) endedBy(alerts *pipe, config *DTLSConfig) bool {
+	conn, err := dtls.ResumeWithOptions(s.State, alerts, pipeAddr, config.options()...)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	end := time.Now().Add(verifyWithin)
 	_ = conn.SetReadDeadline(end) // it never fails
 	for time.Now().Before(end) {
 		if _, err := conn.Read(nil); errors.Is(err, io.EOF) {

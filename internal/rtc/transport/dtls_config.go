@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/ecdsa"
 	"crypto/x509"
 	"errors"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/pion/logging"
 
 	"spillway.example/spillway/internal/base/stack"
+	"spillway.example/spillway/internal/rtc/handshake"
 )
 
 const (
@@ -41,6 +43,9 @@ type DTLSConfig struct {
 	// Brittle is as in Remote. A client then takes authentic media for the server's Finished, which must use the extended master secret.
 	Brittle bool
 
+	// Lean has a server with an Identity use package handshake, which takes only what WebRTC prescribes.
+	Lean bool
+
 	// WebRTC peers prove themselves with certificates.
 	Identity          *Identity
 	RemoteFingerprint string
@@ -64,6 +69,20 @@ func (c *DTLSConfig) SRTPProfiles() []Profile {
 		return []Profile{AESGCM, AESCM}
 	}
 	return c.Profiles
+}
+
+// Steps returns the same for package handshake.
+func (c *DTLSConfig) Steps() handshake.Config {
+	own := &c.Identity.certificate
+	return handshake.Config{
+		Certificate: own.Certificate[0], Key: own.PrivateKey.(*ecdsa.PrivateKey), Profiles: c.SRTPProfiles(),
+		Peer: func(certificate []byte) (*x509.Certificate, error) {
+			if err := CheckFingerprint(certificate, c.RemoteFingerprint); err != nil {
+				return nil, err
+			}
+			return x509.ParseCertificate(certificate)
+		},
+	}
 }
 
 func (c *DTLSConfig) open(conn net.PacketConn) (*dtls.Conn, error) {

@@ -119,6 +119,23 @@ func (p *pipe) ReadFrom(b []byte) (int, net.Addr, error) {
 	return n, pipeAddr, nil
 }
 
+// nextFlight is for a reader that takes whole flights. It ends the turn, and waits for the next. It returns nil if a timer or an end comes first.
+func (p *pipe) nextFlight(timer <-chan time.Time, end <-chan struct{}) (flight [][]byte) {
+	for len(p.flight) == 0 {
+		p.endTurn()
+		select {
+		case <-p.arrived:
+			p.takeTurn()
+		case <-timer:
+			return nil
+		case <-end:
+			return nil
+		}
+	}
+	flight, p.flight = p.flight, nil
+	return flight
+}
+
 // Close drops what is held, and ends the turn.
 func (p *pipe) Close() error {
 	defer p.endTurn()

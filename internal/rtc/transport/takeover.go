@@ -106,7 +106,7 @@ func (s *Session) TakeOver(secrets Secrets, from Counts, knownAt netip.AddrPort,
 			return
 		}
 		c.handler, c.counts = handler, from
-		c.dtls = &DTLS{config: c.dtlsConfig(), state: state, goodbye: secrets.Goodbye, flight: secrets.LastFlight}
+		c.dtls = &DTLS{config: c.dtlsConfig(), state: pionState{state}, goodbye: secrets.Goodbye, flight: secrets.LastFlight}
 		c.beginTakeover(now, keys)
 		if known, ok := c.pathTo(knownAt); ok && !c.closed {
 			c.startMedia(now, known)

@@ -13,20 +13,27 @@ import (
 
 var (
 	errFinished = errors.New("the peer saw another transcript")
-	errNoKeys   = errors.New("keys can be exported only from a handshake that is done and not settled, and without a context")
+	errNoKeys   = errors.New("keys can be exported only from a handshake that is done, and without a context")
 )
 
+func (c *Conn) randoms() (client, server []byte) {
+	if c.client {
+		return c.ours[:], c.theirs[:]
+	}
+	return c.theirs[:], c.ours[:]
+}
+
 // deriveKeys follows the ClientKeyExchange, with which the extended master secret's transcript ends (RFC 7627, section 3).
-func (c *conn) deriveKeys(share *ecdh.PrivateKey) error {
+func (c *Conn) deriveKeys() error {
 	peer, err := ecdh.P256().NewPublicKey(c.peerShare)
 	if err != nil {
 		return err
 	}
-	shared, err := share.ECDH(peer)
+	shared, err := c.share.ECDH(peer)
 	if err != nil {
 		return err
 	}
-	client, server := c.ours[:], c.theirs[:]
+	client, server := c.randoms()
 	if c.extendedMaster {
 		digest := sha256.Sum256(c.transcript)
 		c.master, err = prf.ExtendedMasterSecret(shared, digest[:], sha256.New)
@@ -40,23 +47,34 @@ func (c *conn) deriveKeys(share *ecdh.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	c.records.ours = writeKey{[keySize]byte(keys.ClientWriteKey), [saltSize]byte(keys.ClientWriteIV)}
-	c.records.theirs = writeKey{[keySize]byte(keys.ServerWriteKey), [saltSize]byte(keys.ServerWriteIV)}
-	c.records.keyed = true
+	clients := writeKey{[keySize]byte(keys.ClientWriteKey), [saltSize]byte(keys.ClientWriteIV)}
+	servers := writeKey{[keySize]byte(keys.ServerWriteKey), [saltSize]byte(keys.ServerWriteIV)}
+	if c.records.ours, c.records.theirs = servers, clients; c.client {
+		c.records.ours, c.records.theirs = clients, servers
+	}
+	c.records.keyed, c.share = true, nil
 	return nil
 }
 
-func (c *conn) writeFinished() error {
-	data, err := prf.VerifyDataClient(c.master, c.transcript, sha256.New)
+// verifyData returns what the client's or the server's Finished must hold, if it comes next.
+func (c *Conn) verifyData(ofClient bool) ([]byte, error) {
+	if ofClient {
+		return prf.VerifyDataClient(c.master, c.transcript, sha256.New)
+	}
+	return prf.VerifyDataServer(c.master, c.transcript, sha256.New)
+}
+
+func (c *Conn) writeFinished() error {
+	data, err := c.verifyData(c.client)
 	if err != nil {
 		return err
 	}
 	return c.write(&message.MessageFinished{VerifyData: data})
 }
 
-// acceptFinished is the last step, and the only way to be done.
-func (c *conn) acceptFinished(m whole) error {
-	want, err := prf.VerifyDataServer(c.master, c.transcript, sha256.New)
+// acceptFinished is the last step of either side, and the only way to be done.
+func (c *Conn) acceptFinished(m whole) error {
+	want, err := c.verifyData(!c.client)
 	if err != nil {
 		return err
 	}
@@ -72,10 +90,10 @@ func (c *conn) acceptFinished(m whole) error {
 }
 
 // ExportKeyingMaterial derives keys for SRTP (RFC 5705).
-func (c *conn) ExportKeyingMaterial(label string, context []byte, length int) ([]byte, error) {
-	if !c.done || c.exchange == nil || len(context) > 0 {
+func (c *Conn) ExportKeyingMaterial(label string, context []byte, length int) ([]byte, error) {
+	if !c.done || len(context) > 0 {
 		return nil, errNoKeys
 	}
-	client, server := c.ours[:], c.theirs[:]
+	client, server := c.randoms()
 	return prf.PHash(c.master, slices.Concat([]byte(label), client, server), length, sha256.New)
 }

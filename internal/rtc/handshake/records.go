@@ -52,8 +52,11 @@ func (r *recordLayer) append(datagram []byte, kind protocol.ContentType, epoch u
 	return append(datagram, raw...)
 }
 
-// datagram returns our latest flight, numbered anew each time.
-func (c *conn) datagram() []byte {
+// Flight returns our latest flight as one datagram, numbered anew each time. It is empty if there is none.
+func (c *Conn) Flight() []byte {
+	if c.exchange == nil || c.failed != nil || len(c.flight) == 0 {
+		return nil
+	}
 	const overhead = 6*recordlayer.FixedHeaderSize + 32
 	datagram := make([]byte, 0, len(c.flight)+overhead)
 	for rest := c.flight; len(rest) > 0; {
@@ -75,9 +78,12 @@ func epochOf(kind message.Type) uint16 {
 	return plain
 }
 
-// goodbye returns the close_notify of a finished handshake.
-func (c *conn) goodbye() []byte {
-	return c.records.append(nil, protocol.ContentTypeAlert, sealed, []byte{byte(alert.Warning), byte(alert.CloseNotify)})
+// Goodbye returns the datagram that tells the peer that we have closed a finished handshake, or given up another.
+func (c *Conn) Goodbye() []byte {
+	if c.done {
+		return c.records.append(nil, protocol.ContentTypeAlert, sealed, []byte{byte(alert.Warning), byte(alert.CloseNotify)})
+	}
+	return c.records.append(nil, protocol.ContentTypeAlert, plain, []byte{byte(alert.Fatal), byte(alert.HandshakeFailure)})
 }
 
 // cutRecord returns a datagram's first record, or nothing at all if it is cut short.
@@ -94,7 +100,7 @@ func cutRecord(datagram []byte) (record, rest []byte) {
 }
 
 // receiveRecord ignores what is malformed or forged, as DTLS asks (RFC 6347, section 4.1.2.7).
-func (c *conn) receiveRecord(record []byte) error {
+func (c *Conn) receiveRecord(record []byte) error {
 	var header recordlayer.Header
 	if header.Unmarshal(record) != nil || header.ContentType != protocol.ContentTypeAlert && header.ContentType != protocol.ContentTypeHandshake {
 		return nil //nolint:nilerr // see above
@@ -122,25 +128,29 @@ func (c *conn) receiveRecord(record []byte) error {
 	return c.receiveFragments(header.Epoch, content)
 }
 
-func (c *conn) receiveAlert(content []byte) error {
+func (c *Conn) receiveAlert(content []byte) error {
 	var a alert.Alert
 	switch malformed := a.Unmarshal(content) != nil; {
 	case malformed, a.Level != alert.Fatal && a.Description != alert.CloseNotify:
 		return nil
 	case c.done:
-		return errPeerClosed
+		return ErrPeerClosed
 	}
 	return fmt.Errorf("the peer gave up: %v", &a)
 }
 
-func (c *conn) receiveFragments(epoch uint16, content []byte) error {
+func (c *Conn) receiveFragments(epoch uint16, content []byte) error {
 	for {
 		f, rest, ok := cutFragment(content)
 		if !ok {
 			break
 		}
-		if content = rest; epochOf(f.Type) == epoch && f.MessageSequence >= c.inbox.next {
+		switch content = rest; {
+		case epochOf(f.Type) != epoch:
+		case f.MessageSequence >= c.inbox.next:
 			c.inbox.add(f)
+		case !c.client && f.FragmentOffset == 0 && (c.done || f.Type == message.TypeClientHello):
+			c.event = max(c.event, Repeated)
 		}
 	}
 	if err := c.advance(); err != nil {

@@ -1,7 +1,6 @@
 package handshake
 
 import (
-	"bytes"
 	"crypto/ecdsa"
 	"crypto/rand"
 	"crypto/rsa"
@@ -10,15 +9,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sync/atomic"
 
 	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
 	"github.com/pion/dtls/v3/pkg/crypto/hash"
 	"github.com/pion/dtls/v3/pkg/crypto/signature"
 	"github.com/pion/dtls/v3/pkg/crypto/signaturehash"
 	message "github.com/pion/dtls/v3/pkg/protocol/handshake"
-
-	"spillway.example/spillway/internal/rtc/transport"
 )
 
 // maxRSABits bounds what one signature can cost to verify, as crypto/tls does.
@@ -46,25 +42,26 @@ var (
 	errKeySize       = errors.New("the peer's RSA key is too large")
 )
 
-func (c *conn) certificate() message.Message {
-	return &message.MessageCertificate{Certificate: c.config.Identity.Certificate().Certificate}
+func (c *Conn) certificate() message.Message {
+	return &message.MessageCertificate{Certificate: [][]byte{c.config.Certificate}}
 }
 
-func (c *conn) sign(signed []byte) ([]byte, error) {
+func (c *Conn) sign(signed []byte) ([]byte, error) {
 	digest := sha256.Sum256(signed)
-	return ecdsa.SignASN1(rand.Reader, c.config.Identity.Certificate().PrivateKey.(*ecdsa.PrivateKey), digest[:])
+	return ecdsa.SignASN1(rand.Reader, c.config.Key, digest[:])
 }
 
 // signedShare returns what a server signs of its key share (RFC 8422, section 5.4).
-func (c *conn) signedShare(share []byte) []byte {
+func (c *Conn) signedShare(share []byte) []byte {
+	client, server := c.randoms()
 	curve := binary.BigEndian.AppendUint16([]byte{byte(elliptic.CurveTypeNamedCurve)}, uint16(elliptic.P256))
-	return slices.Concat(c.ours[:], c.theirs[:], curve, []byte{byte(len(share))}, share)
+	return slices.Concat(client, server, curve, []byte{byte(len(share))}, share)
 }
 
 // peerKey is the key of a certificate that has the right fingerprint. Nothing else in the certificate matters.
 type peerKey struct{ certificate *x509.Certificate }
 
-func (c *conn) acceptCertificate(m whole) error {
+func (c *Conn) acceptCertificate(m whole) error {
 	var chain message.MessageCertificate
 	if err := c.accept(m, &chain); err != nil {
 		return err
@@ -72,10 +69,7 @@ func (c *conn) acceptCertificate(m whole) error {
 	if len(chain.Certificate) == 0 {
 		return errNoCertificate
 	}
-	if err := transport.CheckFingerprint(chain.Certificate[0], c.config.RemoteFingerprint); err != nil {
-		return err
-	}
-	certificate, err := parseCertificate(chain.Certificate[0])
+	certificate, err := c.config.Peer(chain.Certificate[0])
 	if err != nil {
 		return err
 	}
@@ -84,19 +78,6 @@ func (c *conn) acceptCertificate(m whole) error {
 	}
 	c.peerKey = peerKey{certificate}
 	return nil
-}
-
-// parsed holds the latest certificates, by a byte of their signature. A crowd meets the same few again and again.
-var parsed [256]atomic.Pointer[x509.Certificate]
-
-func parseCertificate(der []byte) (*x509.Certificate, error) {
-	place := &parsed[der[len(der)-1]]
-	if known := place.Load(); known != nil && bytes.Equal(known.Raw, der) {
-		return known, nil
-	}
-	certificate, err := x509.ParseCertificate(der)
-	place.Store(certificate)
-	return certificate, err
 }
 
 func (k peerKey) verify(digest hash.Algorithm, kind signature.Algorithm, signed, proof []byte) error {

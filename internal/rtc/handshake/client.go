@@ -1,12 +1,6 @@
 package handshake
 
 import (
-	"crypto/ecdh"
-	"crypto/rand"
-	"errors"
-	"slices"
-	"sync"
-
 	"github.com/pion/dtls/v3"
 	"github.com/pion/dtls/v3/pkg/crypto/elliptic"
 	"github.com/pion/dtls/v3/pkg/crypto/hash"
@@ -16,40 +10,32 @@ import (
 	message "github.com/pion/dtls/v3/pkg/protocol/handshake"
 )
 
-// The suites differ only in the server's certificate.
-const (
-	ecdsaSuite = uint16(dtls.TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256)
-	rsaSuite   = uint16(dtls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256)
-)
+// rsaSuite differs from ecdsaSuite only in the server's certificate.
+const rsaSuite = uint16(dtls.TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256)
 
-var (
-	errVersion = errors.New("the server does not speak DTLS 1.2")
-	errSuite   = errors.New("the server chose a cipher suite or a curve that was not offered")
-	errProfile = errors.New("the server chose none of our SRTP profiles")
-)
+// Client returns a handshake whose first Flight is ready.
+func Client(config Config) (*Conn, error) {
+	c := newConn(config, true, nil)
+	return c, c.writeHello(nil)
+}
 
-// crowdShare is the one key share of all of a process's handshakes. Test pictures need no forward
-// secrecy, and a server has the same work. Each session still has keys of its own, from the server's share.
-var crowdShare = sync.OnceValues(func() (*ecdh.PrivateKey, error) { return ecdh.P256().GenerateKey(rand.Reader) })
-
-func (c *conn) writeHello(cookie []byte) error {
+func (c *Conn) writeHello(cookie []byte) error {
 	hello := &message.MessageClientHello{
 		Version: protocol.Version1_2, Cookie: cookie, CipherSuiteIDs: []uint16{ecdsaSuite, rsaSuite}, CompressionMethods: []*protocol.CompressionMethod{{}},
 		Extensions: []extension.Extension{
 			&extension.SupportedSignatureAlgorithms{SignatureHashAlgorithms: offeredSchemes},
-			&extension.SupportedEllipticCurves{EllipticCurves: []elliptic.Curve{elliptic.P256}},
-			&extension.SupportedPointFormats{PointFormats: []elliptic.CurvePointFormat{elliptic.CurvePointFormatUncompressed}},
-			&extension.UseSRTP{ProtectionProfiles: c.config.SRTPProfiles()},
+			&extension.SupportedEllipticCurves{EllipticCurves: []elliptic.Curve{elliptic.P256}}, uncompressedPoints,
+			&extension.UseSRTP{ProtectionProfiles: c.config.Profiles},
 			&extension.UseExtendedMasterSecret{Supported: true}, new(extension.RenegotiationInfo),
 		},
 	}
 	hello.Random.UnmarshalFixed(c.ours)
 	c.transcript = c.transcript[:0] // a hello that was met with a cookie is no part of it
-	c.newFlight((*conn).serverHello)
+	c.newFlight((*Conn).serverHello)
 	return c.write(hello)
 }
 
-func (c *conn) serverHello(m whole) error {
+func (c *Conn) serverHello(m whole) error {
 	if m.kind() == message.TypeHelloVerifyRequest && c.sent == 1 {
 		var request message.MessageHelloVerifyRequest
 		if err := c.accept(m, &request); err != nil {
@@ -66,29 +52,16 @@ func (c *conn) serverHello(m whole) error {
 	case *hello.CipherSuiteID != ecdsaSuite && *hello.CipherSuiteID != rsaSuite:
 		return errSuite
 	}
-	c.theirs, c.expect = hello.Random.MarshalFixed(), (*conn).serverCertificate
-	for _, e := range hello.Extensions {
-		switch e := e.(type) {
-		case *extension.UseExtendedMasterSecret:
-			c.extendedMaster = true
-		case *extension.UseSRTP:
-			if len(e.ProtectionProfiles) == 1 {
-				c.profile = e.ProtectionProfiles[0]
-			}
-		}
-	}
-	if !slices.Contains(c.config.SRTPProfiles(), c.profile) {
-		return errProfile
-	}
-	return nil
+	c.theirs, c.expect = hello.Random.MarshalFixed(), (*Conn).serverCertificate
+	return c.agree(hello.Extensions)
 }
 
-func (c *conn) serverCertificate(m whole) error {
-	c.expect = (*conn).serverKeyExchange
+func (c *Conn) serverCertificate(m whole) error {
+	c.expect = (*Conn).serverKeyExchange
 	return c.acceptCertificate(m)
 }
 
-func (c *conn) serverKeyExchange(m whole) error {
+func (c *Conn) serverKeyExchange(m whole) error {
 	exchange := message.MessageServerKeyExchange{KeyExchangeAlgorithm: dtls.CipherSuiteKeyExchangeAlgorithmEcdhe}
 	if err := c.accept(m, &exchange); err != nil {
 		return err
@@ -96,16 +69,16 @@ func (c *conn) serverKeyExchange(m whole) error {
 	if exchange.NamedCurve != elliptic.P256 {
 		return errSuite
 	}
-	c.peerShare, c.expect = exchange.PublicKey, (*conn).certificateRequest
+	c.peerShare, c.expect = exchange.PublicKey, (*Conn).certificateRequest
 	return c.peerKey.verify(exchange.HashAlgorithm, exchange.SignatureAlgorithm, c.signedShare(c.peerShare), exchange.Signature)
 }
 
 // certificateRequest takes a message that every WebRTC server should send, and some leave out.
-func (c *conn) certificateRequest(m whole) error {
+func (c *Conn) certificateRequest(m whole) error {
 	if m.kind() == message.TypeServerHelloDone {
 		return c.serverHelloDone(m, false)
 	}
-	c.expect = func(c *conn, m whole) error { return c.serverHelloDone(m, true) }
+	c.expect = func(c *Conn, m whole) error { return c.serverHelloDone(m, true) }
 	if m.kind() != message.TypeCertificateRequest {
 		return errUnexpected
 	}
@@ -113,23 +86,22 @@ func (c *conn) certificateRequest(m whole) error {
 	return nil
 }
 
-func (c *conn) serverHelloDone(m whole, prove bool) (err error) {
+func (c *Conn) serverHelloDone(m whole, prove bool) (err error) {
 	if err = c.accept(m, new(message.MessageServerHelloDone)); err != nil {
 		return err
 	}
-	share, err := crowdShare()
-	if err != nil {
+	if err = c.makeShare(); err != nil {
 		return err
 	}
-	c.newFlight((*conn).serverFinished)
-	messages := []message.Message{c.certificate(), &message.MessageClientKeyExchange{PublicKey: share.PublicKey().Bytes()}}
+	c.newFlight((*Conn).serverFinished)
+	messages := []message.Message{c.certificate(), &message.MessageClientKeyExchange{PublicKey: c.share.PublicKey().Bytes()}}
 	if !prove {
 		messages = messages[1:]
 	}
 	if err = c.write(messages...); err != nil {
 		return err
 	}
-	if err = c.deriveKeys(share); err != nil {
+	if err = c.deriveKeys(); err != nil {
 		return err
 	}
 	if prove {
@@ -140,7 +112,7 @@ func (c *conn) serverHelloDone(m whole, prove bool) (err error) {
 	return c.writeFinished()
 }
 
-func (c *conn) writeCertificateVerify() error {
+func (c *Conn) writeCertificateVerify() error {
 	signed, err := c.sign(c.transcript)
 	if err != nil {
 		return err
@@ -148,7 +120,7 @@ func (c *conn) writeCertificateVerify() error {
 	return c.write(&message.MessageCertificateVerify{HashAlgorithm: hash.SHA256, SignatureAlgorithm: signature.ECDSA, Signature: signed})
 }
 
-func (c *conn) serverFinished(m whole) error {
+func (c *Conn) serverFinished(m whole) error {
 	c.newFlight(nil) // an empty one
 	return c.acceptFinished(m)
 }
