@@ -8,7 +8,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
-	"spillway.example/spillway/internal/rtc/sdp"
+	"spillway.example/spillway/internal/rtc/offer"
 )
 
 // An edge's room is a load, and a viewer's price is the rate of its own lowest layers.
@@ -42,7 +42,7 @@ func (e *Edge) priceOf(wanted part) (price overload.Rate) {
 
 // Needs returns the price of an offer, without parsing it.
 func (e *Edge) Needs(request signal.WatchRequest) signal.Rate {
-	video, audio := sdp.CountLines(request.Offer)
+	video, audio := offer.CountLines(&request)
 	return signal.Rate(e.priceWith(request, video, audio))
 }
 

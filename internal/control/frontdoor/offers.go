@@ -20,6 +20,7 @@ import (
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/sdp"
 )
 
@@ -130,6 +131,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	}
 	request.Moved, request.Replaces, request.Vouched = caller.moved(), caller.replaces, caller.comesFrom(d.config.Members())
 	request.Terms = caller.terms()
+	offer.CountLines(&request)
 	request.Follows = sdp.HasFlag(request.Offer, sdp.Lines)
 	request.Open = request.Follows && !caller.scope.Only().Sole()
 	request.Unpinned, request.Home = !query.Has("edge"), d.homeOf(caller.ticket, request)

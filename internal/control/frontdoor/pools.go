@@ -10,7 +10,7 @@ import (
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
 	"spillway.example/spillway/internal/control/signal"
-	"spillway.example/spillway/internal/rtc/sdp"
+	"spillway.example/spillway/internal/rtc/offer"
 )
 
 // membersSampled is how many nodes of the member list are considered beside the
@@ -71,7 +71,7 @@ func (d *Door) homes(request signal.WatchRequest) (homes []placement.Candidate) 
 
 // subject names what a viewer asks for, so that a refusal which is about its streams or their rate is repeated only to those who ask for the same.
 func subject(request signal.WatchRequest) string {
-	video, audio := sdp.CountLines(request.Offer)
+	video, audio := offer.CountLines(&request)
 	names := []string{strconv.FormatBool(request.Partial), strconv.Itoa(video), strconv.Itoa(audio), request.Broadcast}
 	for _, wanted := range request.Streams {
 		names = append(names, wanted.Stream, strconv.FormatBool(wanted.Muted))

@@ -15,6 +15,7 @@ import (
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/timed"
+	"spillway.example/spillway/internal/rtc/offer"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -153,6 +154,7 @@ func (d SessionService) load(role fleet.Role) signal.Load {
 }
 
 func (d SessionService) watch(ctx context.Context, request signal.WatchRequest) (placement.Reply, error) {
+	offer.CountLines(&request)
 	reply, err := d.admit(ctx, fleet.Edge, viewerHolding(request), func() (signal.Grant, error) {
 		grant, err := d.Edge.Watch(request)
 		d.Credits.ChargeOffer(mono.Now(), request.Door, err == nil)

@@ -66,6 +66,8 @@ type WatchRequest struct {
 	// Device is the kind that the request's User-Agent names, for the operator's figures.
 	Device string `codec:",omitempty"`
 	Terms  Terms  `codec:"-"`
+	// VideoLines and AudioLines are those of the Offer, once offer.CountLines has counted them on this node.
+	VideoLines, AudioLines int `codec:"-"`
 }
 
 // The limits of WatchRequest.PlayoutDelay. At zero, a browser would stop keeping audio and video in step.

@@ -1,7 +1,7 @@
 // Package handshake is the DTLS 1.2 handshake that WebRTC prescribes (RFC 8827, section 6.5), as a state machine without I/O:
 // ECDHE on P-256, a certificate on each side, AES-128-GCM, and keys for SRTP. It never resumes or renegotiates, and carries no data.
 //
-// It only puts the steps in order. Messages are read and written by Pion, keys are derived and records sealed by Pion,
+// It only puts the steps in order. Pion reads and writes the messages, and opens and seals the records,
 // and the rest of the cryptography is the standard library's. Pion's own connection takes the same steps
 // for twice the processor time, which an edge cannot spare when a thousand viewers come at once (journal/join-cost.md).
 // Edges answer viewers with this package, and the lab's crowds use its client. Senders, links and the Go client use Pion's connection.
@@ -76,13 +76,14 @@ type exchange struct {
 	peerShare      []byte
 	peerKey        peerKey
 	extendedMaster bool
+	prf            prf // under the master secret
 }
 
 // step takes a message's body. The transcript does not hold that message yet: a step adds it with accept, once it knows that it is the right one.
 type step func(c *Conn, m whole) error
 
 func newConn(config Config, client bool, first step) *Conn {
-	const typicalTranscript = 2048
+	const typicalTranscript = 1792
 	c := &Conn{client: client, exchange: &exchange{config: config, expect: first, transcript: make([]byte, 0, typicalTranscript)}}
 	_, _ = rand.Read(c.ours[:]) // it never fails
 	return c

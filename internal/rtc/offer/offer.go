@@ -102,7 +102,7 @@ func parse(text string) (*description, error) {
 		case twin >= 0 && d.sections[twin].open:
 			s.formats = d.sections[twin].formats
 		default:
-			s.formats = carried(m)
+			s.formats = carriedLately(m)
 		}
 	}
 	return d, nil

@@ -112,6 +112,14 @@ func ParseViewer(text string) (*Viewer, error) {
 	return v, nil
 }
 
+// CountLines returns how many video and audio lines a request's offer has. The request keeps that, since counting reads the whole text.
+func CountLines(request *signal.WatchRequest) (video, audio int) {
+	if request.VideoLines+request.AudioLines == 0 {
+		request.VideoLines, request.AudioLines = sdp.CountLines(request.Offer)
+	}
+	return request.VideoLines, request.AudioLines
+}
+
 // check says why, if the viewer would get no picture although it wants one, or nothing at all.
 func (v *Viewer) check(d *description) error {
 	wants := func(kind string) bool {

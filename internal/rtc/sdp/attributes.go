@@ -96,5 +96,12 @@ func (as Attributes) Direction(otherwise string) string {
 
 // CountLines returns how many video and audio sections a description has, without parsing it.
 func CountLines(text string) (video, audio int) {
-	return strings.Count(text, "\nm=video "), strings.Count(text, "\nm=audio ")
+	for found := true; found; {
+		if _, text, found = strings.Cut(text, "\nm="); strings.HasPrefix(text, "video ") {
+			video++
+		} else if strings.HasPrefix(text, "audio ") {
+			audio++
+		}
+	}
+	return video, audio
 }
