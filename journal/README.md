@@ -49,6 +49,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Zones that are far apart](far-zones.md)
 - [Masking a slow relay](slow-relays.md)
 - [Sessions outlive their zone](lost-zones.md)
+- [A zone that is only cut off plays on](cut-off-zones.md)
 - [A stream goes only where it is watched](subscriptions.md)
 - [Splitting the tree into parts](tree-split.md)
 - [Home edges](home-edges.md)

@@ -10,8 +10,13 @@ import (
 	"spillway.example/spillway/internal/ops/status"
 )
 
-// The first two edges are a zone. It first loses its calls to all others, so that the edge appeals to its viewers, and is then lost.
-func TestBrowsersPlayOnWhenTheirZoneIsCutOffAndThenLost(t *testing.T) {
+// The first two edges are a zone. It first loses its calls to all others, so that the edge raises its viewers' flags and appeals to them, and is then lost.
+func TestBrowsersPlayOnWhenTheirZoneIsCutOffAndThenLost(t *testing.T) { outliveZone(t, true) }
+
+// The backups find the flags down.
+func TestBrowsersPlayOnWhenTheirZoneIsLost(t *testing.T) { outliveZone(t, false) }
+
+func outliveZone(t *testing.T, cutFirst bool) {
 	if t.Parallel(); !testkit.OwnNetwork(t, symmetricNAT) {
 		return
 	}
@@ -34,11 +39,13 @@ func TestBrowsersPlayOnWhenTheirZoneIsCutOffAndThenLost(t *testing.T) {
 			}
 		}
 	}
-	survive("cut off", 8*time.Second, 6500*time.Millisecond, func() {
-		testkit.Must(f.command("nft", "add table ip t; add chain ip t in { type filter hook input priority 0; };",
-			"add rule ip t in ip daddr { 198.51.100.1, 198.51.100.4 } tcp dport 7947 drop").Output())
-	})
-	testkit.Must(f.command("nft", "delete table ip t").Output())
+	if cutFirst {
+		survive("cut off", 8*time.Second, 500*time.Millisecond, func() {
+			testkit.Must(f.command("nft", "add table ip t; add chain ip t in { type filter hook input priority 0; };",
+				"add rule ip t in ip daddr { 198.51.100.1, 198.51.100.4 } tcp dport 7947 drop").Output())
+		})
+		testkit.Must(f.command("nft", "delete table ip t").Output())
+	}
 	survive("lost", 5*time.Second, 3*time.Second, func() {
 		testkit.Must(0, f.edges[0].Process.Kill())
 		testkit.Must(0, f.edges[1].Process.Kill())

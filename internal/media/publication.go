@@ -20,6 +20,8 @@ type Publication struct {
 	Ordinal int64
 	// Concurrent says that its sender was connected beside that of the edge's previous publication. Otherwise it may be the same encoder, carrying on.
 	Concurrent bool
+	// Resumed says that it is a later session of the very sender of that previous publication, and so repeats none of its frames.
+	Resumed bool
 	// Lead is the most by which it places a picture later than that previous publication did.
 	Lead Position
 	// Lag is how long before its origin had the frame another sender's origin may have had the same picture. It includes the sender's trail.

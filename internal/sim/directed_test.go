@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/sim/simnet"
 )
 
@@ -27,6 +28,7 @@ func init() {
 		schedules[name] = schedule{bug.play, 0}
 		knownIssues[name] = knownIssue{name, bug.reason, 1, 10}
 	}
+	schedules["interim-keyframes-are-lost"] = schedule{keyframesAreLostInTheInterim, 6}
 }
 
 func (w *world) expectNoOffers(crowd audience, began time.Duration) {
@@ -126,14 +128,38 @@ func senderRestartsAsAnEdgeDies(w *world) {
 	w.expectGaps(own, began, startWithin, forever)
 }
 
-// lossWhileTheSelectedEdgeIsAway drains the higher of a stock client's two edges, and leaves it stopped. The client's feedback still goes there.
-func lossWhileTheSelectedEdgeIsAway(w *world) {
+// seatInTheInterim drains the higher of some stock clients' two edges, and leaves it stopped. Their feedback still goes there.
+func (w *world) seatInTheInterim() audience {
 	w.startMigrating(2, func(l *layout) { l.stream.frameRate = 25 })
 	crowd := w.seatOn(w.edges[0], 2)
 	w.drain(w.edges[0])()
 	time.Sleep(4 * time.Second)
 	w.drain(w.edges[1])
 	time.Sleep(2 * time.Second)
+	return crowd
+}
+
+// keyframesAreLostInTheInterim loses a part of every keyframe. Each would otherwise cost its whole group.
+func keyframesAreLostInTheInterim(w *world) {
+	crowd, began := w.seatInTheInterim(), now()
+	deltaSize := w.layout.stream.bitrates[media.MaxLayers-1] / 8 / w.layout.stream.frameRate * 6 / 5 // and more
+	w.ail(w.edges, "loses packets of keyframes", true, nil)
+	for range 4 {
+		time.Sleep(between(w, time.Second, 1800*time.Millisecond))
+		w.sender.keyDue = true
+		sawKey := false
+		w.network.TooLarge = func(_, to netip.AddrPort, size int) bool {
+			first := !sawKey && size > deltaSize && to.Addr() == crowd[0].machine.Addr()
+			sawKey = sawKey || first
+			return first
+		}
+	}
+	time.Sleep(2 * time.Second)
+	w.keepPicture(crowd, since(began), freeze)
+}
+
+func lossWhileTheSelectedEdgeIsAway(w *world) {
+	crowd := w.seatInTheInterim()
 	began, heal := now(), w.cut(w.edges[0], toViewers)
 	time.Sleep(120 * time.Millisecond)
 	heal()

@@ -8,7 +8,6 @@ import (
 
 func init() {
 	schedules["home-after-a-lost-zone"] = schedule{goHomeAfterALostZone, 4}
-	knownIssues["a-far-move-skips-frames"] = knownIssue{"home-after-a-lost-zone", `missed a frame`, 1, 250}
 	schedules["home-is-out-of-reach"] = schedule{homeIsOutOfReach, 2}
 	schedules["new-edge-takes-its-share"] = schedule{newEdgeTakesItsShare, 4}
 	schedules["drain-beside-new-edges"] = schedule{drainBesideNewEdges, 6}

@@ -78,11 +78,10 @@ var sideEffects = map[string]string{
 
 // standingFailures are known issues that a schedule shows in some of the seeds that must pass. Every other check must hold in them.
 var standingFailures = map[string]string{
-	"home-after-a-lost-zone": `missed a frame`,
-	"zones-full-at-home":     lateFirstStart,
-	"edge-fails":             refusedMove + ` as "measuring"`,
-	"medley":                 refusedMove + ` as "measuring"`,
-	"selective-medley":       refusedMove + ` as "measuring"`,
+	"zones-full-at-home": lateFirstStart,
+	"edge-fails":         refusedMove + ` as "measuring"`,
+	"medley":             refusedMove + ` as "measuring"`,
+	"selective-medley":   refusedMove + ` as "measuring"`,
 }
 
 func TestKnownIssues(t *testing.T) {

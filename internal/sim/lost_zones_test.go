@@ -17,21 +17,19 @@ import (
 func init() {
 	schedules["zone-is-lost"] = schedule{zoneIsLostWithItsSessions, 20}
 	schedules["zone-is-lost-beside-narrow-links"] = schedule{zoneIsLostBesideNarrowLinks, 8}
-	schedules["zone-is-lost-under-a-thick-stream"] = schedule{func(w *world) { zoneIsLostUnderAThickStream(w, resumeWithin) }, 2}
+	schedules["zone-is-lost-under-a-thick-stream"] = schedule{zoneIsLostUnderAThickStream, 2}
 	schedules["zone-keeps-a-dead-edges-viewers"] = schedule{edgeDiesInAZone, 12}
 	schedules["zone-is-cut-off"] = schedule{zoneIsCutOff, 8}
-	schedules["zone-is-cut-off-with-its-viewers"] = schedule{zoneIsCutOffWithItsViewers, 12}
+	schedules["zone-is-cut-off-with-its-viewers"] = schedule{func(w *world) { zoneIsCutOffWithItsViewers(w, false) }, 12}
+	schedules["zone-is-cut-off-with-its-viewers-unflagged"] = schedule{func(w *world) { zoneIsCutOffWithItsViewers(w, true) }, 6}
 	schedules["zone-is-cut-from-one"] = schedule{zoneIsCutFromOneOther, 6}
 	schedules["zone-only-is-cut-off"] = schedule{confinedZoneIsCutOff, 3}
 	schedules["outlive-zones"] = schedule{outliveZones, 12}
-	schedules["zone-is-cut-off-with-the-only-sender"] = schedule{zoneIsCutOffWithTheOnlySender, 12}
+	schedules["zone-is-cut-off-with-the-only-sender"] = schedule{func(w *world) { zoneIsCutOffWithTheOnlySender(w, false) }, 12}
+	schedules["zone-is-cut-off-with-the-only-sender-unflagged"] = schedule{func(w *world) { zoneIsCutOffWithTheOnlySender(w, true) }, 6}
+	schedules["zone-is-cut-off-and-lost"] = schedule{zoneIsCutOffAndLost, 12}
 	schedules["zone-is-lost-with-the-only-sender"] = schedule{func(w *world) { zoneIsLostWithTheOnlySender(w, isStock) }, 6}
 	provoke("a-lost-sender-makes-edges-seem-busy", func(w *world) { zoneIsLostWithTheOnlySender(w, func(*watcher) bool { return true }) }, `told "busy"`, 100)
-	provoke("a-lost-zone-misses-a-thick-keyframe", func(w *world) { zoneIsLostUnderAThickStream(w, zoneLossGap) }, `which is over 3s`, 300)
-	provoke("a-lost-zone-overfills-narrow-links", func(w *world) {
-		stock, began := loseZoneBesideNarrowLinks(w)
-		w.expectGaps(stock, began, zoneLossGap, forever)
-	}, `which is over 3s`, 600, longGap)
 }
 
 // zoneLossGap is the longest that the loss of its zone may stop a viewer's video.
@@ -39,6 +37,20 @@ const zoneLossGap = 3 * time.Second
 
 // appealGap is the longest that a cut may stop the video of a viewer who goes on by an appeal.
 const appealGap = 7 * time.Second
+
+// flagGap is the longest if its edge goes on under its flag.
+const flagGap = 600 * time.Millisecond
+
+// cutZoneOff parts the first zone's nodes from all others. If unflagged, its viewers get no ICE check from it until their flags can no longer be raised.
+func (w *world) cutZoneOff(unflagged bool) (heal func()) {
+	if until := now() + time.Second; unflagged {
+		w.skipped = budget.AppealAfter + 2*time.Second // and two receiver reports
+		w.network.TooLarge = func(from, to netip.AddrPort, size int) bool {
+			return now() < until && size < 150 && w.watching[to.Addr()] && w.side[from.Addr()] == 2
+		}
+	}
+	return w.divide(w.inZone(w.servers(), 1))
+}
 
 // startZones starts two or three zones of edges. Otherwise the third has only a voter. The first two have an origin each, with a primary and a standby.
 func (w *world) startZones(changes ...func(*layout)) (standby *sender) {
@@ -125,7 +137,7 @@ func zoneIsLostWithItsSessions(w *world) {
 }
 
 // zoneIsLostUnderAThickStream has the backups send many more packets than their probation allows.
-func zoneIsLostUnderAThickStream(w *world, videoLimit time.Duration) {
+func zoneIsLostUnderAThickStream(w *world) {
 	w.startZones(func(l *layout) {
 		l.stream, l.feedback, l.viewerPath.Bitrate = stream{frameRate: 30, bitrates: [...]int{6e6, 7e6, 8e6}}, 60*time.Millisecond, 0
 	})
@@ -134,21 +146,12 @@ func zoneIsLostUnderAThickStream(w *world, videoLimit time.Duration) {
 	began := now()
 	w.loseZone(1)
 	time.Sleep(18 * time.Second)
-	w.expectGaps(crowd, began, videoLimit, zoneLossGap)
+	w.expectGaps(crowd, began, zoneLossGap, zoneLossGap)
 	w.expectGaps(crowd, began+resumeWithin, freeze, freeze)
 }
 
-// zoneIsLostBesideNarrowLinks times a gap from the loss, also if the viewer stood before that.
+// zoneIsLostBesideNarrowLinks leaves two edges whose links carry all viewers only on lower layers.
 func zoneIsLostBesideNarrowLinks(w *world) {
-	stock, began := loseZoneBesideNarrowLinks(w)
-	w.expect(stock, 0, "had no video for over 3 s after the loss", func(v *watcher) bool {
-		gap := v.longestGap(since(began))
-		return gap.to-max(gap.from, began) > zoneLossGap
-	})
-}
-
-// loseZoneBesideNarrowLinks leaves two edges whose links carry all viewers only on lower layers.
-func loseZoneBesideNarrowLinks(w *world) (stock audience, began time.Duration) {
 	w.startZones(func(l *layout) {
 		l.edges, l.maxMbit, l.path, l.sound = 5, 5, simnet.Path{Bitrate: 5.2e6, Queue: 100 * time.Millisecond}, false
 		l.stream = stream{frameRate: 10, bitrates: [...]int{60_000, 120_000, 240_000}}
@@ -161,10 +164,10 @@ func loseZoneBesideNarrowLinks(w *world) (stock audience, began time.Duration) {
 	if loss := w.forecast(1); loss.Obstacle != "" || loss.HighestLayer == nil || *loss.HighestLayer == 2 {
 		w.failf("status says %+v", loss)
 	}
-	began = now()
+	began := now()
 	w.loseZone(1)
 	time.Sleep(10 * time.Second)
-	return crowd.where(isStock), began
+	w.expectGaps(crowd.where(isStock), began, zoneLossGap, forever)
 }
 
 // edgeDiesInAZone takes one edge away. Its viewers stay in their zone, and then outlive that too.
@@ -193,20 +196,23 @@ func zoneIsCutOff(w *world) {
 	time.Sleep(8 * time.Second)
 	crowd = append(crowd, w.seatIn(1, 3)...)
 	w.expectGaps(crowd[:12], began, zoneLossGap, zoneLossGap)
+	w.expectGaps(crowd[:9], began, flagGap, flagGap)
 }
 
 // zoneIsCutOffWithItsViewers parts the first zone, its sender and its viewers from all else, for any time. Stock clients go on by an appeal,
 // or at their backups if the cut heals first. They are then as well covered as before.
-func zoneIsCutOffWithItsViewers(w *world) {
+func zoneIsCutOffWithItsViewers(w *world, unflagged bool) {
 	w.startZones()
 	crowd := w.seatIn(1, 9)
 	time.Sleep(3 * time.Second)
-	began, heal := now(), w.divide(w.inZone(w.servers(), 1))
+	began, heal := now(), w.cutZoneOff(unflagged)
 	for _, v := range crowd {
 		w.side[v.machine.Addr()] = 2
 	}
-	w.skipped = budget.AppealAfter + 2*time.Second // and two receiver reports
 	time.Sleep(oneOf(w, between(w, time.Second, 4*time.Second), between(w, 2*time.Second, 8*time.Second), between(w, 8*time.Second, 35*time.Second)))
+	if !unflagged {
+		w.expectGaps(crowd, began, flagGap, flagGap)
+	}
 	heal()
 	time.Sleep(8 * time.Second)
 	w.expectGaps(crowd.where(isStock), began, appealGap, resumeWithin+time.Second)
@@ -215,17 +221,35 @@ func zoneIsCutOffWithItsViewers(w *world) {
 
 // zoneIsCutOffWithTheOnlySender parts the first zone's nodes from all others, which have no sender, for any time. Viewers reach both sides.
 // Stock clients go on by an appeal, and are as well covered as before once the cut has healed.
-func zoneIsCutOffWithTheOnlySender(w *world) {
+func zoneIsCutOffWithTheOnlySender(w *world, unflagged bool) {
 	w.startZones().leave()
 	crowd := w.seatIn(1, 9)
 	time.Sleep(3 * time.Second)
-	began, heal := now(), w.divide(w.inZone(w.servers(), 1))
-	w.skipped = budget.AppealAfter + 2*time.Second // and two receiver reports
+	began, heal := now(), w.cutZoneOff(unflagged)
 	time.Sleep(oneOf(w, between(w, time.Second, 4*time.Second), between(w, 10*time.Second, 35*time.Second)))
+	if !unflagged {
+		w.expectGaps(crowd, began, flagGap, flagGap)
+	}
 	heal()
 	time.Sleep(10 * time.Second)
 	w.expectGaps(crowd.where(isStock), began, resumeWithin, forever)
 	w.expectLiveness(crowd)
+}
+
+// zoneIsCutOffAndLost has cuts of any length raise the viewers' flags. Those are down again by the time that the zone is lost.
+func zoneIsCutOffAndLost(w *world) {
+	w.startZones()
+	crowd := w.seatIn(1, 9)
+	for range between(w, 1, 3) {
+		heal := w.cutZoneOff(false)
+		time.Sleep(oneOf(w, between(w, 100*time.Millisecond, time.Second), between(w, time.Second, 4*time.Second)))
+		heal()
+		time.Sleep(between(w, 12*time.Second, 15*time.Second))
+	}
+	began := now()
+	w.loseZone(1)
+	time.Sleep(6 * time.Second)
+	w.expectGaps(crowd, began, resumeWithin, resumeWithin)
 }
 
 // zoneIsLostWithTheOnlySender has another sender begin some time after the loss. The backups have waited for that.

@@ -5,12 +5,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Open
 
 - [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
-- [Some of a lost zone's viewers miss the standby sender's first keyframe](a-lost-zone-misses-the-first-keyframe.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
 - [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
-- [A viewer who goes home can miss a few frames](far-move-skips-frames.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A halved link with a short queue freezes a stream that has temporal layers](halved-link-with-a-short-queue.md)

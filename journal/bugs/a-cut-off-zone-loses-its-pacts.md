@@ -23,12 +23,14 @@ It stays a standby meanwhile, so the owner's next pact ends the wait and needs n
 | Going by the cascade's suspicion of a split | It comes only after the loads have lapsed, and the backup must decide within 1.5 s |
 | Appeals for sessions of several streams | Which stream is the main one changes, so the two edges could go by different SSRCs. With a fixed one, a real loss of that stream's sender would end the session with its probation |
 
+**The fix of the freeze** is [the flag](../cut-off-zones.md). The table above now holds only for sessions whose flag cannot be raised.
+
 **What is left.**
 
-- The freeze. The owner leaves the backup 2 s, and then needs two reports. It used to wait for a new keyframe too, and now takes a cached one.
+- The freeze of those sessions. That includes all of a zone whose own sender only stands by as the cut begins. The owner leaves the backup 2 s, and then needs two reports. It used to wait for a new keyframe too, and now takes a cached one.
   In 20 seeds that took the median from 3.5 to 3.0 s, and the longest from 5.4 to 4.3 s. In 200 seeds the longest was 5.6 s, and 4.0 s with one sender.
 - Sessions of several streams, and players that echo no sender report, have no appeal.
 - A sender that first appears on the far side after 1.5 s, while the cut lasts, has the backup nominate itself. It then sees the appeal and sends nothing, but the viewer's feedback may not return to the owner. This was not run.
 - If a zone is really lost with the only sender, nobody answers its players' consent checks until a sender is back. If the zone comes back first, they wait 4.25 s longer.
 
-**Tests.** The schedules `zone-is-cut-off`, `zone-is-cut-off-with-its-viewers`, `zone-is-cut-off-with-the-only-sender` and `zone-is-lost-with-the-only-sender`.
+**Tests.** The schedules `zone-is-cut-off`, `zone-is-cut-off-with-its-viewers`, `zone-is-cut-off-with-the-only-sender` and `zone-is-lost-with-the-only-sender`. Those that end in `-unflagged` lose the checks that raise the flag.

@@ -56,3 +56,11 @@ Neither helps a viewer who was still catching up, since its timestamps are not t
 Later runs of `TestEdgesFail` and `TestFaultsInPairs` failed on 1 and 7 lines. Both viewers that we traced had had to ask again because their sessions had been [taken over three times](../returning-sessions.md).
 With that limit lifted, one run of those two and of `TestClientsMisbehave` had no late move. `TestFaultsInPairs` still failed: three viewers left a healthy edge after the death of an edge and an origin. That was [another bug](late-recall-takes-the-path.md).
 A lone sender without a priority would make "the first keyframe after `after=`" safe in any publication. But no edge can know that a second one has not started beyond a split, so that was not built.
+
+## Whether any of this repeats a frame
+
+None of it does. Each open case passes over a keyframe, which costs time. The one repeat that a mover without names can see is [across an unnoticed split](timestamp-alone-across-a-split.md).
+
+The keyframe before the request has no fix. Take two runs that are the same at the edge: the same frames, and the same offer at the same time. In one, the viewer has lost its edge before that keyframe.
+In the other it has gone on beyond a split that the edge has yet to notice, with another sender that was ahead, and its last timestamp is the same number. The keyframe is new to the first and a repeat to the second.
+So whatever rule sends it to the first repeats a picture to the second. Only more bits from the client can part the two, and `seen=` is those.

@@ -295,6 +295,24 @@ func (d *Children) RoundTrips(now mono.Time, origin string) (nearest, farthest t
 	return nearest, farthest
 }
 
+// SilentZone reports whether another origin's zone is not this one's, and all the children there have fallen silent. It returns the round trip that they had.
+func (d *Children) SilentZone(now mono.Time, origin string) (roundTrip time.Duration, silent bool) {
+	zone, listed := d.originZones[origin]
+	if !listed || zone == d.self.Zone {
+		return 0, false
+	}
+	for _, c := range d.all {
+		if c.zone != zone {
+			continue
+		}
+		if now.Sub(c.heardAt) < hop.RoundInterval+hop.BeatInterval {
+			return 0, false
+		}
+		roundTrip, silent = max(roundTrip, c.rtt), true
+	}
+	return roundTrip, silent
+}
+
 // Stats describes the links.
 func (d *Children) Stats(now mono.Time) (stats []hop.Stats) {
 	for _, c := range d.all {

@@ -13,6 +13,7 @@ import (
 	"spillway.example/spillway/internal/cascade/trail"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin/keyframe"
 )
@@ -223,7 +224,17 @@ func (s *Sender) nextKeyframeFollows(now mono.Time) bool {
 		return s.arrivals.frameAt == 0 || now.Sub(c.delaySince) > c.bid.Delay
 	}
 	// What makes a keyframe slower than other frames comes after its capture, so it does not count here.
-	return now.Sub(s.candidate.ShownUntil(now)) > splice.UnknownLag+s.arrivals.frameLag+s.candidate.Trail()+hop.BeatInterval
+	return now.Sub(s.candidate.ShownUntil(now)) > splice.UnknownLag+s.arrivals.frameLag+s.candidate.Trail()+hop.BeatInterval+s.lostEdgesTerm(now)
+}
+
+// lostEdgesTerm returns for how long the edges of a zone that was lost with the last origin may have gone on showing its frames, as far as their backups know.
+// Those must pass over an earlier keyframe, and the next could not be asked for within 2 s. A distant zone's term is too long for all other viewers to wait.
+func (s *Sender) lostEdgesTerm(now mono.Time) time.Duration {
+	roundTrip, silent := s.origin.around.SilentZone(now, s.contest.Epoch.Origin)
+	if !silent || s.contest.Ended || lease.Extension(roundTrip) > lease.Term {
+		return 0
+	}
+	return lease.Term + lease.RenewInterval + lease.Extension(roundTrip)
 }
 
 // Approach is called as the sender's handshake begins, and again for as long as it reports that the handshake must wait.

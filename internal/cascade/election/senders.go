@@ -36,6 +36,8 @@ const (
 type Surroundings interface {
 	// RoundTrips returns the shortest and the longest round trip to a child that passes word to and from an origin.
 	RoundTrips(now mono.Time, origin string) (nearest, farthest time.Duration)
+	// SilentZone reports whether an origin's zone has fallen silent as a whole, and how far away it was.
+	SilentZone(now mono.Time, origin string) (roundTrip time.Duration, silent bool)
 	// Unheard reports whether no child may be hearing the origin.
 	Unheard() bool
 	// Outdone reports whether that has lasted so long that senders should be sent to another origin.

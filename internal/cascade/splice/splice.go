@@ -107,7 +107,7 @@ func (s *Shown) Fit(now, sentAt mono.Time, offer *wire.Offer) (floor media.Posit
 func (s *Shown) fit(now, sentAt mono.Time, offer *wire.Offer) (floor media.Position, described media.Publication) {
 	id, source := offer.Epoch.Publication, SourceOf(sentAt, offer.Source)
 	floor, described = s.position, media.Publication{Name: media.PublicationName(id) | 1, Ordinal: offer.Epoch.Ordinal}
-	if s.by == 0 || s.publication == id || source.Resumes(s.source) {
+	if described.Resumed = s.by != 0 && s.publication != id && source.Resumes(s.source); s.by == 0 || s.publication == id || described.Resumed {
 		return floor, described
 	}
 	frameAt, doubt := sentAt.Add(-offer.Age), offer.Doubt+now.Sub(sentAt)

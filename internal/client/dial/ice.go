@@ -50,6 +50,7 @@ type agent struct {
 	refused       []transport.Candidate // those that have
 	retries       int                   // of checks to the unheard
 	tieBreaker    [8]byte
+	controlled    bool // a server has won the controlling role
 	browser       bool
 
 	path     transport.Candidate
@@ -162,12 +163,18 @@ func (a *agent) answer(now mono.Time, from transport.Candidate, request *stun.Me
 	if integrity.Check(request) != nil {
 		return
 	}
-	// The larger tie-breaker wins a role conflict (RFC 8445, 7.3.1.1).
-	if theirs, _ := request.Get(stun.AttrICEControlling); a.secured && request.Contains(stun.AttrUseCandidate) && bytes.Compare(theirs, a.tieBreaker[:]) > 0 {
-		a.follow(now, from)
+	kind, attribute := stun.BindingSuccess, stun.Setter(&stun.XORMappedAddress{IP: from.Addr.Addr().AsSlice(), Port: int(from.Addr.Port())})
+	// In a role conflict, the larger tie-breaker gets the controlling role (RFC 8445, 7.3.1.1).
+	if theirs, _ := request.Get(stun.AttrICEControlling); bytes.Compare(theirs, a.tieBreaker[:]) > 0 {
+		if a.controlled = true; a.secured && request.Contains(stun.AttrUseCandidate) {
+			a.follow(now, from)
+		}
+	} else if theirs, err := request.Get(stun.AttrICEControlled); err == nil && a.controlled {
+		if a.controlled = bytes.Compare(theirs, a.tieBreaker[:]) > 0; a.controlled {
+			kind, attribute = stun.BindingError, stun.CodeRoleConflict
+		}
 	}
-	mapped := &stun.XORMappedAddress{IP: from.Addr.Addr().AsSlice(), Port: int(from.Addr.Port())}
-	if reply, err := stun.Build(request, stun.BindingSuccess, mapped, integrity, stun.Fingerprint); err == nil {
+	if reply, err := stun.Build(request, kind, attribute, integrity, stun.Fingerprint); err == nil {
 		a.wire.Send(from, reply.Raw)
 	}
 }

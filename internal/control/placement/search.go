@@ -137,7 +137,7 @@ func (s *search) reason() error {
 
 // advance takes the next step, and reports whether there is anything left to wait for.
 func (s *search) advance(now mono.Time) bool {
-	if s.inQueue(now) {
+	if s.inQueue(now) || s.awaitsHome(now) {
 		return true
 	}
 	if prefer := s.offer.Prefer; prefer != "" && prefer != s.offer.Avoid && !slices.Contains(s.offer.Doubts, prefer) && !s.asked[prefer] {
@@ -198,6 +198,28 @@ func (s *search) inQueue(now mono.Time) bool {
 		}
 	}
 	return false
+}
+
+// awaitsHome reports whether the offer is on its way to a distant edge that has invited it. A nearer one would be quicker, and keep the viewer from its zone.
+func (s *search) awaitsHome(now mono.Time) bool {
+	for node, askedAt := range s.waiting {
+		if now.Sub(askedAt) < s.overdueAfter(node) && s.invitesFromAfar(node) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *search) invitesFromAfar(node string) bool {
+	return s.far[node] && slices.ContainsFunc(s.offer.Towards, func(c Candidate) bool { return c.Name == node })
+}
+
+// overdueAfter returns how long a node may take before it counts as silent.
+func (s *search) overdueAfter(node string) time.Duration {
+	if s.invitesFromAfar(node) {
+		return s.hedgeAfter + patience
+	}
+	return s.hedgeAfter
 }
 
 // awaitsTheLiving reports whether the offer is still with the door's own node, or with one that has missed no call or answered some since it was asked.
@@ -262,7 +284,7 @@ func (s *search) call(node string, creditBy mono.Time) (Reply, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), giveUpAfter)
 	defer cancel()
 	sentAt := mono.Now()
-	late := time.AfterFunc(s.hedgeAfter, func() { ledger.missed(mono.Now(), node, sentAt) })
+	late := time.AfterFunc(s.overdueAfter(node), func() { ledger.missed(mono.Now(), node, sentAt) })
 	s.watchHome(ctx, node)
 	reply, err := s.offer.Ask(ctx, node)
 	late.Stop()

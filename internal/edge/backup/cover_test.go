@@ -31,6 +31,7 @@ func (fakeEdge) HoldsSeat(string) bool             { return false }
 
 func (fakeEdge) SenderHeardAt(*Description) mono.Time       { return mono.Now() }
 func (fakeEdge) KeepsUp(*Description, []time.Duration) bool { return true }
+func (fakeEdge) ReadFlag(*transport.FlagReading)            {}
 func (fakeEdge) AnsweredAt() mono.Time                      { return mono.Now() }
 func (fakeEdge) Close()                                     {}
 func (fakeEdge) ExpectCheck()                               {}

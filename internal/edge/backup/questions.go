@@ -36,6 +36,14 @@ func (s *Service) StandsBy(session string) bool {
 	return s.backup.StandsBy(session)
 }
 
+// Expected returns how many sessions a lost zone may be about to leave to the edge. The Service may be nil.
+func (s *Service) Expected() int {
+	if s == nil {
+		return 0
+	}
+	return s.backup.Expected()
+}
+
 // AwaitMigration returns once a session is neither on its way from this edge to another, nor waiting for its seat here.
 // Meanwhile no edge would find it, although it lives. It returns ErrElsewhere if this edge could yet take the session over.
 func (s *Service) AwaitMigration(ctx context.Context, session string) error {

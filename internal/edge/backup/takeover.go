@@ -39,15 +39,22 @@ func (s *Service) takeOver(takeovers []*standby.Takeover) {
 	s.loop.Kick() // the later backups may be new to this edge
 	// If there is not room for all at once, those who are left are the first to ask again by themselves.
 	slices.SortFunc(takeovers, func(a, b *standby.Takeover) int { return cmp.Compare(b.Stagger(), a.Stagger()) })
-	var done, failed int
+	var done, failed, left int
 	var cause error
-	for ; len(takeovers) > 0; time.Sleep(budget.RoomRetry) {
+	var pause time.Duration
+	for ; len(takeovers) > 0; time.Sleep(pause) {
+		pause = budget.RoomRetry
 		takeovers = slices.DeleteFunc(takeovers, func(t *standby.Takeover) (settled bool) {
 			switch err := t.Try(); {
 			case errors.Is(err, ErrNoRoomYet):
 				if !t.PassOn(err) {
 					return false
 				}
+			case errors.Is(err, standby.ErrAwaitsFlag):
+				pause = budget.FlagPoll
+				return false
+			case errors.Is(err, standby.ErrOwnerGoesOn):
+				left++
 			case err != nil:
 				failed, cause = failed+1, err
 			default:
@@ -59,6 +66,9 @@ func (s *Service) takeOver(takeovers []*standby.Takeover) {
 			t.End()
 			return true
 		})
+	}
+	if left > 0 {
+		s.config.Log.Info("some sessions stay with their edge, which is only cut off, or their viewers are out of reach", "sessions", left)
 	}
 	if failed > 0 {
 		s.config.Log.Warn("some sessions could not be taken over; their viewers must ask again", "sessions", failed, "error", cause)

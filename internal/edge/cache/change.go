@@ -114,17 +114,17 @@ func (c *Cursor) Hurry() { c.hurried = true }
 
 // tooSoon reports whether a keyframe that was made now would lie within what the viewer must skip.
 func (c *Cursor) tooSoon(now mono.Time, layer *Track) bool {
-	newest := layer.newest.Load()
+	newest, key := layer.newest.Load(), layer.key.Load()
+	// It would get a skew that reaches back to the last one, and the sender could not be asked again for 2 s. A viewer who has a picture can wait.
+	nearLast := key != nil && newest.Position-key.Position < media.NearKeyframes
 	switch c.track {
 	case layer:
 		return false
 	case nil:
-		return c.position+c.openingSkip(now, newest) > newest.Position
+		nearNext := layer.untilKeyframe() > 0 && layer.untilKeyframe() <= 2*media.NearKeyframes // the request takes its time
+		return c.position+c.openingSkip(now, newest) > newest.Position || (nearLast || nearNext) && !c.begun && c.seen.Age == media.StillPlaying
 	}
-	if key := layer.key.Load(); key != nil && newest.Position-key.Position < media.NearKeyframes {
-		return true // it would get a skew that reaches back to the last one, and the sender could not be asked again for 2 s
-	}
-	return c.position+c.doubt.skipTo(newest) > newest.Position+layer.frameTime()
+	return nearLast || c.position+c.doubt.skipTo(newest) > newest.Position+layer.frameTime()
 }
 
 // openingSkip is skipTo for a viewer without a layer. It is not known on which it saw this publication, if it did.

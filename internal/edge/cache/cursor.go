@@ -55,6 +55,7 @@ type Cursor struct {
 	leaseEnd mono.Time // it takes no frame that has come since
 	guarded  bool      // nor a keyframe that has come since the lease was renewed
 	cutOff   bool      // nor any keyframe
+	keyStop  keyStop
 
 	hurried bool // it has yet to ask for the keyframe that someone is waiting for
 	thinner
@@ -150,7 +151,7 @@ func (c *Cursor) Next(now mono.Time) (*media.Frame, media.Position) {
 		return nil, 0
 	}
 	track, f := c.choose(now)
-	if f == nil || f.needs(c.lacked) || f.Key && c.Unordered() || c.withholds(f) || c.beyondHandOver(now, f) {
+	if f == nil || f.needs(c.lacked) || f.Key && (c.Unordered() || c.stopsAtKey()) || c.withholds(f) || c.beyondHandOver(now, f) {
 		return nil, 0
 	}
 	c.take(now, track, f)
@@ -295,7 +296,7 @@ func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 	switch key := target.key.Load(); {
 	case (!c.begun || c.returning && c.track == nil) && c.placed() && c.openingKey(now, target, c.position) != nil:
 		return freshen(now, target, longestGroup) // it is about to start from the cache
-	case c.track == nil:
+	case c.track == nil, c.keyStop == keyAwaited && (target.untilKeyframe() <= 0 || target.untilKeyframe() > answerWithin):
 		return target
 	case target != c.track && (!c.track.Running(now) || target.Rate() < c.track.Rate()):
 		return target // the present layer has stopped, or is too much for the link

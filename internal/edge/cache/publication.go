@@ -32,6 +32,7 @@ type Publication struct {
 	// These are set before the first frame can be read.
 	name       media.PublicationName
 	concurrent bool
+	resumed    bool
 	lead       media.Position
 }
 
@@ -92,7 +93,7 @@ func (p *Publication) offered() int { return cmp.Or(int(p.told.Load()), media.Ma
 func (p *Publication) add(now mono.Time, f *media.Frame) {
 	liveAt := p.liveAt.Load()
 	if liveAt == 0 {
-		p.name, p.concurrent, p.lead = f.Publication.Name, f.Publication.Concurrent, f.Publication.Lead
+		p.name, p.concurrent, p.resumed, p.lead = f.Publication.Name, f.Publication.Concurrent, f.Publication.Resumed, f.Publication.Lead
 	}
 	if liveAt == 0 || f.Position > p.positionAt(now) {
 		p.offset.Store(int64(f.Position - media.Ticks(now.Sub(0))))

@@ -143,6 +143,10 @@ func (c *Cursor) playedUpTo(last media.Sighting, clock media.Codec) media.Positi
 	case continues:
 		return c.sentBeforeFailure()
 	}
+	// A failed edge would have told its backups before it sent any of this publication.
+	if before := p.history.earlier; c.migrated != nil && last.Name == media.UnknownPublication && p.resumed && len(before) > 0 && before[len(before)-1].name == c.migrated.Name {
+		return before[len(before)-1].end
+	}
 	byTime := c.byTime(last)
 	if last.Name == p.name {
 		return min(c.locate(last.Timestamp, clock, p.newestPosition()), byTime)

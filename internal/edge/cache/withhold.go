@@ -91,3 +91,28 @@ func (c *Cursor) sentBeforeFailure() media.Position {
 	}
 	return last
 }
+
+// keyStop is how far a cursor has got in stopping before a keyframe.
+type keyStop uint8
+
+const (
+	noKeyStop keyStop = iota
+	keyAwaited
+	keyReached
+)
+
+// StopBeforeKey says whether the cursor is to stop before its next keyframe, and reports whether it has. It asks for one unless that is due soon.
+func (c *Cursor) StopBeforeKey(stop bool) bool {
+	if c.keyStop = max(c.keyStop, keyAwaited); !stop {
+		c.keyStop = noKeyStop
+	}
+	return c.keyStop == keyReached
+}
+
+// stopsAtKey is called when the next frame is a keyframe.
+func (c *Cursor) stopsAtKey() bool {
+	if c.keyStop != noKeyStop {
+		c.keyStop = keyReached
+	}
+	return c.keyStop == keyReached
+}

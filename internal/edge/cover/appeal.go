@@ -8,8 +8,8 @@ import (
 	"spillway.example/spillway/internal/ops/audience"
 )
 
-// An edge whose zone is cut off loses the pacts with its backups in other zones. Our own clients then ask again. For a stock client
-// that those backups do not reach, the edge appeals to the viewer, and goes on. Package lease explains why that is safe.
+// An edge whose zone is cut off loses the pacts with its backups in other zones. Our own clients then open new sessions. For a stock client
+// that those backups leave to it or do not reach, the edge appeals to the viewer, and goes on. Package lease explains why that is safe.
 
 // appealStage is how far an owner has got with that.
 type appealStage uint8
@@ -67,11 +67,13 @@ func (c *Cover) yieldsToAppeal(now mono.Time) bool {
 
 // appeals takes the next step of an appeal, and reports whether the session waits for one or has ended by one.
 // A pact that is known to be lost changes nothing while the viewer still reports here, since the backup may have given it up.
-func (c *Cover) appeals(now mono.Time, right backup.Right) bool {
+// A session that goes on under the flag meanwhile waits for nothing, and makes its jump just before a keyframe.
+func (c *Cover) appeals(now mono.Time, right backup.Right, goesOn bool) bool {
 	a := &c.appeal
 	if right == backup.Send || !c.witnessed() || !c.backups.MayAppeal(now) {
 		if c.stage == appealing {
 			c.backups.DropAppeal()
+			c.sender.StopBeforeKeyframe(false)
 		}
 		c.stage = unopposed
 		return false
@@ -79,6 +81,15 @@ func (c *Cover) appeals(now mono.Time, right backup.Right) bool {
 	if c.stage == unopposed {
 		a.stoppedAt = now
 		c.stage, a.dueAt = yielding, now.Add(max(budget.AppealAfter, budget.StallPatience+c.backups.VerdictTime()+budget.NominationTime))
+	}
+	if goesOn {
+		a.stoppedAt = now
+	}
+	if c.stage == yielding && c.flagStage == flagUp { // the backup keeps away
+		if goesOn && now < c.flag.leaveAt || !c.sender.BeginAppeal() {
+			return false
+		}
+		c.stage, a.dueAt = appealing, now
 	}
 	if c.stage == yielding {
 		// An edge whose viewer has gone to the backup would only keep that on probation. What a paused one hears on waking is old.
@@ -93,11 +104,13 @@ func (c *Cover) appeals(now mono.Time, right backup.Right) bool {
 			a.sentAt = now
 			c.sender.Appeal(now, c.conn)
 		}
+	} else if goesOn && !c.sender.StopBeforeKeyframe(true) {
+		return false
 	} else if takeOver, ok := c.backups.Reclaim(now, a.stoppedAt, c.conn, c); ok {
 		a.takeOver = takeOver
 		c.session.Abandoned(audience.Migrated)
 		c.conn.Abandon()
 		return true
 	}
-	return now.Sub(a.dueAt) < budget.TestimonyWithin
+	return !goesOn && now.Sub(max(a.dueAt, a.stoppedAt)) < budget.TestimonyWithin
 }

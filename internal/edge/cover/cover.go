@@ -95,6 +95,7 @@ type Cover struct {
 	awaitsKeys              bool // it has come from another edge, and some stream has yet to begin
 	lacking                 bool // the edge lacks one of its several streams
 	stage                   appealStage
+	flagStage               flagStage
 	hasWitness, onProbation bool  // see appeal.go
 	exercises               uint8 // how often every SSRC has been given a packet by relieveSSRCs
 
@@ -116,6 +117,7 @@ type Cover struct {
 	missedAt   mono.Time       // and when one was last out of reach
 	startCheck startCheck
 	appeal     appeal
+	flag       flag
 }
 
 // Init ties a Cover to its session. Admit or Inherit follows.
@@ -185,11 +187,15 @@ func (c *Cover) Tick(now mono.Time) bool {
 		c.followWitness()
 	}
 	c.Note(c.sender.PublicationsChanged())
-	switch right := c.backups.Step(now, c.conn, c); {
+	right := c.backups.Step(now, c.conn, c)
+	flagEnd := c.followFlag(now, right)
+	goesOn := now < flagEnd
+	switch {
 	case c.state == keying && !c.finishHandshake(now, right):
 		return false
-	case c.onProbation && c.yieldsToAppeal(now), c.appeals(now, right):
+	case c.onProbation && c.yieldsToAppeal(now), c.appeals(now, right, goesOn):
 		return false
+	case goesOn:
 	case right == backup.Wait:
 		if c.waitsInVain(now) {
 			c.session.Revoked()
@@ -211,7 +217,7 @@ func (c *Cover) Tick(now mono.Time) bool {
 	if now.Sub(c.reviewedAt) >= reviewEvery {
 		c.review(now)
 	}
-	if c.sender.SetLease(c.backups.LeaseEnd(), c.savesKeyframes(now)) {
+	if c.sender.SetLease(max(c.backups.LeaseEnd(), flagEnd), c.savesKeyframes(now)) {
 		c.backups.RenewNow()
 	}
 	return true
@@ -225,6 +231,7 @@ func (c *Cover) review(now mono.Time) {
 	}
 	c.serveInterim(now)
 	c.followWitness()
+	c.findFlagDown(now)
 	c.backups.NoteSeated(c.session.Seated())
 	c.backups.NotePath(c.conn.Path())
 	c.Note(c.sender.GuardKeyframes(c.backups.Near))

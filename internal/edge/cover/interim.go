@@ -66,5 +66,6 @@ func renewalDue(age time.Duration, interim bool) bool {
 // Limits returns those on the viewer's layers. In the interim, its feedback may go to another address.
 func (c *Cover) Limits() sender.Limits {
 	interim, _ := c.backups.Interim()
-	return sender.Limits{Lowest: c.plan.stage == lowering, Blind: interim && c.conn != nil && !c.sender.Measured() && !c.conn.Settled()}
+	unheard := interim && c.conn != nil && !c.conn.Settled()
+	return sender.Limits{Lowest: c.plan.stage == lowering, Blind: unheard && !c.sender.Measured(), Unheard: unheard}
 }

@@ -18,6 +18,7 @@ func (c *Cover) State(withSecrets bool) backup.State {
 	if state.Witnessed = c.witnessed(); c.stage == appealing {
 		state.Generation-- // a lease may yet get through, and the viewer must not be able to back that backup too
 	}
+	state.Flagged = c.flagged()
 	state.Changes = c.changes.Load().Ages(mono.Now())
 	if withSecrets {
 		if secrets, err := c.conn.Secrets(); err == nil { // without them, the backup says why it cannot take over

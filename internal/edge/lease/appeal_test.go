@@ -96,18 +96,25 @@ func (h hearing) successors(f appealFlaw) (all []hearing) {
 // hearAll returns whether some interleaving reuses an index, and whether each side can win.
 func hearAll(f appealFlaw) (reused, ownerCan, backupCan bool) {
 	first := hearing{owner: appellant{next: 1}, backup: appellant{from: Jump, next: Jump}, viewer: Testimony{LastReport: 1 << generationShift}}
-	seen, open := map[hearing]bool{first: true}, []hearing{first}
-	for ; len(open) > 0; open = open[1:] {
-		o, b := open[0].owner, open[0].backup
+	for h := range reachable(first, func(h hearing) []hearing { return h.successors(f) }) {
+		o, b := h.owner, h.backup
 		reused = reused || max(o.from, b.from) < min(o.next, b.next)
 		ownerCan, backupCan = ownerCan || o.won, backupCan || b.won
-		for _, next := range open[0].successors(f) {
+	}
+	return reused, ownerCan, backupCan
+}
+
+// reachable returns every state that some steps lead to.
+func reachable[S comparable](first S, successors func(S) []S) map[S]bool {
+	seen := map[S]bool{first: true}
+	for open := []S{first}; len(open) > 0; open = open[1:] {
+		for _, next := range successors(open[0]) {
 			if !seen[next] {
 				seen[next], open = true, append(open, next)
 			}
 		}
 	}
-	return reused, ownerCan, backupCan
+	return seen
 }
 
 func TestNoInterleavingOfAnAppealReusesAnIndex(t *testing.T) {

@@ -29,6 +29,16 @@ const (
 	Term = 300 * time.Millisecond
 )
 
+// Extension returns what a pact between two zones adds to its terms, given the round trip to its backup.
+//
+// Between near zones the term stays short, so that a standby sender's first keyframe can wait for its end when a zone is lost.
+// Far away it cannot, and the term then outlasts a lost packet, which long links have. It grows by degrees, since a round trip is never measured exactly.
+func Extension(roundTrip time.Duration) time.Duration {
+	const near, far = 120 * time.Millisecond, 200 * time.Millisecond
+	const trips = 3 // the last renewal, the next, and its retransmission
+	return roundTrip + trips*roundTrip*min(max(roundTrip-near, 0), far-near)/(far-near)
+}
+
 // Process identifies one run of a node. It is drawn at random at each start, so a node that has lost
 // its memory is a party to none of its earlier pacts. Zero is no process.
 type Process uint64

@@ -42,6 +42,7 @@ type Sample struct {
 	WholeSeats  int     // the viewers beyond which layers are lowered for want of seats; zero if there is no such limit
 	SeatBitrate float64 // that a seat stands for at least
 	Reserve     float64 // the share of its room that is kept for viewers who fail over
+	Expected    Rate    // the lowest layers of those whom a lost zone may be about to leave to it
 	Elsewhere   int     // how many more viewers other edges have room for
 }
 
@@ -207,7 +208,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	used := lowest.plus(1, t.rise)
 	if c.known() { // more will follow those who are failing over, and the ledger admits them only once layers have been lowered
 		for _, r := range []int{bits, packets} {
-			used[r] += max(t.moving[r], s.Reserve/(1-s.Reserve)*t.lowest[r])
+			used[r] += max(t.moving[r], p.ofTraffic(s.Expected)[r], s.Reserve/(1-s.Reserve)*t.lowest[r])
 		}
 	}
 	if c.path.fellBelowItsLoad() {

@@ -62,6 +62,8 @@ func (tx *Sender) waiting() bool {
 type Limits struct {
 	Lowest bool // the session is about to go to an edge that has room for no more than its lowest layers
 	Blind  bool // nothing tells the edge what the viewer's link carries, so it keeps to the layers that the last edge sent
+	// Unheard says that the viewer's feedback goes to an edge that is away, so that no loss can be repaired.
+	Unheard bool
 }
 
 // Planned is what the session must know of a choice of layers.
@@ -79,6 +81,7 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	if tx.demand.planned = lowered; limits.Lowest {
 		lowered = overload.Bottom
 	}
+	tx.repairs.unheard = limits.Unheard
 	yields := now.Sub(tx.arrival.Since) < yieldFor && tx.shared.JoinsWait(now)
 	for i := range tx.streams {
 		s := &tx.streams[i]
@@ -115,7 +118,7 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 		s, rank := &tx.streams[i], -1
 		if len(m.demands[i].Rates) > 0 {
 			s.frames.Aim(m.layers[i][m.chosen[i]])
-			s.frames.Cap(lowered > 0 && tx.shared.Stated.Trusted()) // the ledger has booked no more
+			s.frames.Cap(lowered > 0 && (tx.shared.Stated.Trusted() || s.frames.Begun())) // the ledger has booked no more, or others wait for the room
 			if onlyLowered := !limits.Lowest && lowered > 0 && m.chosen[i] == len(m.demands[i].Rates)-1; !onlyLowered || !tx.fallCanWait(now, s) {
 				tx.shared.Source.RequestKeyframe(s.id, s.frames.KeyframeRequest(now))
 			}

@@ -17,10 +17,13 @@ const (
 	lossMemory = 10 * time.Second
 	// copyGap keeps a copy out of the burst of loss that takes its original.
 	copyGap = 40 * time.Millisecond
+	// keyCopyGap does so for a keyframe that has no other repair, and can afford to outlast a longer one.
+	keyCopyGap = 4 * copyGap
 )
 
 // protection sends a second copy, unasked, of packets that leave too late to be repaired in time. That befalls the few frames
 // behind a keyframe that was slow on the sender's uplink. A viewer that loses one then neither waits nor falls a second behind.
+// It does the same for the keyframes of a viewer whose requests do not get here. A loss then freezes the video for one group at most.
 type protection struct {
 	next   uint16 // the first packet that has not been considered
 	copies []plannedCopy
@@ -36,7 +39,7 @@ func (tx *Sender) protect(now mono.Time, s *stream) {
 	p := &s.protection
 	last, _ := s.video.Tail()
 	seq := p.next
-	if p.next = last + 1; s.frames.Behind(now) < onTime {
+	if p.next = last + 1; s.frames.Behind(now) < onTime && !tx.repairs.unheard {
 		return
 	}
 	copied := now.Sub(tx.repairs.namedSince) <= lossMemory && !tx.shared.behind() && tx.repairGrace() == ampleGrace
@@ -44,6 +47,12 @@ func (tx *Sender) protect(now mono.Time, s *stream) {
 		f := s.video.FrameOf(seq)
 		if f == nil {
 			return
+		}
+		if tx.repairs.unheard {
+			if f.Key {
+				p.copies = append(p.copies, plannedCopy{seq, now.Add(keyCopyGap)})
+			}
+			continue
 		}
 		sent := tx.delivery(now, s, f)
 		if f != noted {

@@ -26,6 +26,7 @@ type repairState struct {
 	lateness   time.Duration // the most that a repair will have been behind its sender, since the last plan
 	named      int           // the packets that it has asked for since namedSince
 	namedSince mono.Time     // the first of those requests that are counted
+	unheard    bool          // as in Limits
 }
 
 // repairBudget counts hundredths of a packet. A viewer earns repairs in step

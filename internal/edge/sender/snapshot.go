@@ -76,7 +76,7 @@ func (tx *Sender) Restore(m backup.Migration) {
 	tx.SetTerms(m.Terms)
 	tx.witness = witness{generation: m.Generation, probation: m.OnProbation}
 	tx.demand.migrating.Store(true)
-	if m.HandedOver { // after a failure, all begin at once, and so on the lowest layers
+	if m.HandedOver || m.Appealed { // after a failure, all begin at once, and so on the lowest layers
 		tx.capacity, tx.unmeasured = m.Capacity, m.Unmeasured
 	}
 	tx.playout.Inherit()
@@ -99,6 +99,7 @@ func (tx *Sender) Restore(m backup.Migration) {
 		stream.suspend(was.Paused, was.Dropped)
 		stream.videoRests, stream.videoJumps = was.VideoRests, jumpsAfter(m, was.VideoRests, was.VideoJumps)
 		stream.video.Continue(was.Video, trackJump(m, was.VideoRests))
+		stream.protection.next = uint16(stream.video.Numbers().Next)
 		if stream.sound != nil {
 			stream.sound.rests, stream.sound.jumps = was.AudioRests, jumpsAfter(m, was.AudioRests, was.AudioJumps)
 			stream.sound.track.Continue(was.Audio, trackJump(m, was.AudioRests))

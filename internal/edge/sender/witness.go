@@ -69,3 +69,17 @@ func (tx *Sender) Appeal(now mono.Time, conn interface{ WriteRTCP(compound []byt
 	tx.shard.reports = s.video.AppendReport(tx.shard.reports[:0], tx.witness.generation.Mark(ntp.At(now)), uint32(s.frames.StampAt(now)), s.id.Stream)
 	conn.WriteRTCP(tx.shard.reports)
 }
+
+// SenderHeardAt returns when the origin had the main stream's latest frame, or zero.
+func (tx *Sender) SenderHeardAt() mono.Time {
+	if p := tx.main().frames.Publication(); p != nil {
+		return p.LiveAt()
+	}
+	return 0
+}
+
+// StopBeforeKeyframe says whether the main stream is to take no keyframe, and reports whether it has sent all before one.
+func (tx *Sender) StopBeforeKeyframe(stop bool) bool {
+	s := tx.main()
+	return s.frames.StopBeforeKey(stop) && s.video.Idle()
+}

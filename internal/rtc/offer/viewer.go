@@ -108,7 +108,7 @@ func ParseViewer(text string) (*Viewer, error) {
 	if v.outline, v.Remote, err = d.outline(slots); err != nil {
 		return nil, err
 	}
-	v.Remote.HeedsGoodbye = v.Overlaps
+	v.Remote.HeedsGoodbye, v.Remote.HasFlag = v.Overlaps, !v.Libdatachannel
 	return v, nil
 }
 

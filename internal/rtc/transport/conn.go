@@ -42,6 +42,8 @@ type Conn struct {
 	challenge     *challenge
 	check         *challenge // nil unless Check awaits an answer
 	checkAnswered mono.Time
+	reading       *FlagReading // the latest
+	flagged       bool         // see SetFlag
 
 	dtls      *DTLS
 	prompter  *prompter   // nil but in a viewer's handshake

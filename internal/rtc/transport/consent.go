@@ -72,9 +72,11 @@ func (c *Conn) AnswersChecks() bool { return c.checkAnswered != 0 }
 // CheckAnswered returns when it last did.
 func (c *Conn) CheckAnswered() mono.Time { return c.checkAnswered }
 
-func (c *Conn) sendCheck(ch *challenge) {
-	if request := c.session.buildCheck(ch.id, c.role()); request != nil {
-		copy(c.shard().queue(ch.path, len(request)), request)
+func (c *Conn) sendCheck(ch *challenge) { c.sendCheckAs(ch.path, ch.id, c.role()) }
+
+func (c *Conn) sendCheckAs(to path, id [stun.TransactionIDSize]byte, role []stun.Setter) {
+	if request := c.session.buildCheck(id, role); request != nil {
+		copy(c.shard().queue(to, len(request)), request)
 	}
 }
 
@@ -98,7 +100,7 @@ func (c *Conn) consented(now mono.Time, from path, datagram []byte) {
 	response := stun.Message{Raw: datagram}
 	answers := func(ch *challenge) bool { return ch != nil && from == ch.path && response.TransactionID == ch.id }
 	switch {
-	case !showsLife(&response):
+	case !showsLife(&response), c.answersReading(&response):
 	case answers(c.challenge) && (response.Type == stun.BindingSuccess || c.signedByPeer(&response)):
 		c.moveTo(from)
 		c.heard = now

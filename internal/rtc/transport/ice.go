@@ -74,10 +74,18 @@ func isResponse(datagram []byte) bool {
 	return len(datagram) >= 2 && slices.Contains([]uint16{stun.BindingSuccess.Value(), stun.BindingError.Value()}, binary.BigEndian.Uint16(datagram))
 }
 
-// showsLife decodes a response, and reports whether it is a success, or the error that Conn.role expects of libjuice.
+// showsLife decodes a response, and reports whether it is a success, or an error that Conn.role expects.
 func showsLife(response *stun.Message) bool {
+	return response.Decode() == nil && (response.Type == stun.BindingSuccess || errorCode(response) == stun.CodeBadRequest || errorCode(response) == stun.CodeRoleConflict)
+}
+
+// errorCode returns that of a response, or zero.
+func errorCode(response *stun.Message) stun.ErrorCode {
 	var refusal stun.ErrorCodeAttribute
-	return response.Decode() == nil && (response.Type == stun.BindingSuccess || refusal.GetFrom(response) == nil && refusal.Code == stun.CodeBadRequest)
+	if refusal.GetFrom(response) != nil {
+		return 0
+	}
+	return refusal.Code
 }
 
 // answerCheck answers a connectivity check, if it proves that its sender has

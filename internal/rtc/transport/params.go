@@ -33,6 +33,8 @@ type Remote struct {
 	// HeedsGoodbye marks a viewer that is known to act on a close_notify at once.
 	HeedsGoodbye bool
 	Turns        Turns // nil if its handshake need not wait
+	// HasFlag marks a viewer whose ICE role can be read without changing it. libjuice's cannot. See flag.go.
+	HasFlag bool `codec:",omitempty"`
 }
 
 // Turns paces a handshake.

@@ -59,14 +59,14 @@ func (r recall) ended() bool {
 // check runs on no shard, so that the one at which the answer arrives gets the session.
 func (r recall) check(id [stun.TransactionIDSize]byte, wait time.Duration) {
 	e := r.session.endpoint
-	tookOver := e.Session(r.session.ID()) != nil // a check in this role would then undo its nominations
+	tookOver := e.Session(r.session.ID()) != nil
 	if _, open := e.recalls.Load(id); !open || tookOver || r.ended() || wait > connectLimit {
 		e.recalls.Delete(id)
 		return
 	}
-	check := r.session.buildCheck(id, controlledRole(0))
+	check := r.session.buildCheck(id, r.session.standbyRole())
 	r.path.write(e.shards[0].socket, check)
-	if wait > recallGap { // in a takeover Pion changes its role at one check, and answers only a second in a row
+	if wait > recallGap { // the path loses packets
 		r.path.write(e.shards[0].socket, check)
 	}
 	time.AfterFunc(wait, func() { r.check(id, 2*wait) })

@@ -133,7 +133,7 @@ func (s *Session) Probe(since mono.Time) {
 		}
 		if c.standby.drawnAt < since {
 			c.standby.id, c.standby.drawnAt = stun.NewTransactionID(), max(now, since)
-		} else { // after a takeover Pion changes its role at one check, and answers only a second in a row
+		} else { // the last may have been lost
 			c.checkEveryRoute(c.standby.id)
 		}
 		c.checkEveryRoute(c.standby.id)
@@ -158,7 +158,7 @@ func (c *Conn) checkEveryRoute(id [stun.TransactionIDSize]byte) {
 func (c *Conn) standbyAnswered(now mono.Time, from path, datagram []byte) {
 	response := stun.Message{Raw: datagram}
 	switch {
-	case !showsLife(&response):
+	case !showsLife(&response), c.answersReading(&response):
 	case c.takeover != nil && c.takeover.keys == nil && response.TransactionID == from.sign(c.takeover.id):
 		from.write(c.shard().socket, abortAlert)
 	case c.takeover != nil && response.TransactionID == from.sign(c.takeover.id):

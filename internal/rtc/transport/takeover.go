@@ -172,21 +172,42 @@ func (c *Conn) startMedia(now mono.Time, from path) {
 	c.connect(now, c.takeover.keys)
 }
 
-// role returns the attributes that state our ICE role in a check. Each tie-breaker wins a conflict with any client.
+const largestTieBreaker = "\xff\xff\xff\xff\xff\xff\xff\xff"
+
+var (
+	// controllingRole makes any client the controlled agent.
+	controllingRole = stun.RawAttribute{Type: stun.AttrICEControlling, Value: []byte(largestTieBreaker)}
+	// neutralRole leaves any client its role.
+	neutralRole = []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlled, Value: []byte(largestTieBreaker)}}
+)
+
+// role returns the attributes that state our ICE role in a check. Those of an owner win a conflict with any client.
 func (c *Conn) role() []stun.Setter {
-	if c.takeover != nil && c.takeover.controlling {
-		const largest = "\xff\xff\xff\xff\xff\xff\xff\xff"
-		role := []stun.Setter{stun.RawAttribute{Type: stun.AttrICEControlling, Value: []byte(largest)}, stun.RawAttribute{Type: stun.AttrUseCandidate}}
+	switch {
+	case c.nominating():
+		role := []stun.Setter{controllingRole, stun.RawAttribute{Type: stun.AttrUseCandidate}}
 		if round := c.session.renomination.Load(); round > 0 {
 			c.takeover.nominations++ // Pion heeds a number once, and may not have checked the pair by then
 			role = append(role, stun.RawAttribute{Type: attrNomination, Value: binary.BigEndian.AppendUint32(nil, round*nominationsPerRound+c.takeover.nominations)})
 		}
 		return role
+	case c.flagged:
+		return []stun.Setter{controllingRole}
+	case c.standby != nil:
+		return c.session.standbyRole()
 	}
 	// libjuice refuses a tie-breaker of zero with error 400, and keeps its role. After a migration it must:
 	// if it took control again, it would fail once its first pair had been silent for 30 s.
-	if c.standby == nil && (c.keys == nil || !c.keys.inherited) {
+	if c.keys == nil || !c.keys.inherited {
 		return controlledRole(1)
+	}
+	return controlledRole(0)
+}
+
+// standbyRole is role for a standby, which must not lower a flag that the owner has raised.
+func (s *Session) standbyRole() []stun.Setter {
+	if s.remote.HasFlag {
+		return neutralRole
 	}
 	return controlledRole(0)
 }

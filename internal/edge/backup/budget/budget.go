@@ -18,15 +18,10 @@ const (
 )
 
 // Extension returns what a pact between two zones adds to its terms, and to both sides' patience, given the round trip to its backup.
-//
-// Within MaxRoundTrip the term stays short, so that it ends before a standby sender's first keyframe when the zone is lost.
-// The next would be over 2 s later. Further away it cannot, and it then outlasts a lost packet, which long links have.
+// The patience grows by two round trips, and by up to a third as the term comes to outlast a lost packet.
 func Extension(roundTrip time.Duration) (term, patience time.Duration) {
-	if roundTrip <= MaxRoundTrip {
-		return roundTrip, 2 * roundTrip
-	}
-	const trips = 3 // the last renewal, the next, and its retransmission
-	return (trips + 1) * roundTrip, trips * roundTrip
+	term = lease.Extension(roundTrip)
+	return term, 2*roundTrip + (term-roundTrip)/3
 }
 
 // When a side of a pact takes the other for failed.
@@ -68,6 +63,10 @@ const (
 	ReportGap = 1500 * time.Millisecond
 	// AppealGap is the time between the owner's sender reports.
 	AppealGap = lease.RenewInterval
+	// FlagGap is the time between checks about a viewer's flag.
+	FlagGap = 60 * time.Millisecond
+	// FlagPoll is how often a backup looks for the answer.
+	FlagPoll = 10 * time.Millisecond
 	// SilentWithOwner is the longest before the end of its owner's term that a stream can have fallen silent by the same fault.
 	SilentWithOwner = lease.Term + time.Second
 	// SenderPoll is how often a backup then looks for a sender.
@@ -190,6 +189,8 @@ const (
 	TurnWait = 150 * time.Millisecond
 	// PassOnWithin is how long a backup that has never heard a session's viewer tries to pass the session on. The viewer's check may have been lost.
 	PassOnWithin = 300 * time.Millisecond
+	// ExpectedWithin is how long after its zone has fallen silent an edge keeps room for a session that it has yet to seat.
+	ExpectedWithin = 2 * time.Second
 	// MigrationPoll is how often a request that waits for a migration looks again.
 	MigrationPoll = 10 * time.Millisecond
 )

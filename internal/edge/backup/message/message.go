@@ -145,6 +145,8 @@ type Lease struct {
 
 	// Witnessed lets the owner appeal to the viewer, so a backup that takes over is on probation. It goes only to one that Extends.
 	Witnessed bool `codec:",omitempty"`
+	// FlagWindow, unless it is zero, has the backup read the viewer's flag so long after the term's end, before it takes over. It too goes only to such a one.
+	FlagWindow time.Duration `codec:",omitempty"`
 
 	// While the session is in a pact with its other backup too, this one must also win the Succession.
 	Succession Packed[Succession]
@@ -234,6 +236,7 @@ type State struct {
 	Generation lease.Generation `codec:",omitempty"` // of its sender reports
 	Witnessed  bool             `codec:"-"`          // its viewer could hear an appeal. That travels in the Lease
 	Terms      signal.Terms     `codec:"-"`          // they do too
+	Flagged    bool             `codec:"-"`          // its owner may go on under the flag of its viewer. The Lease says that too
 }
 
 // LeaseTerms returns the Terms as a Lease has them.

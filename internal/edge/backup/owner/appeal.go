@@ -30,9 +30,7 @@ func (c *Cover) EndProbation() {
 }
 
 // witnessed reports whether every lease that the backup can hold allows an appeal.
-func (b *bond) witnessed() bool {
-	return b.pact.outlivesZone && (b.unwitnessed == 0 || b.read != nil && b.read.Number > b.unwitnessed)
-}
+func (b *bond) witnessed() bool { return b.pact.outlivesZone && b.replaced(b.unwitnessed) }
 
 // MayGoAbroad reports whether a backup could take the session over after the loss of this zone.
 func (c *Cover) MayGoAbroad() bool {
@@ -60,7 +58,7 @@ func (c *Cover) MayAppeal(now mono.Time) (may bool) {
 
 // Reclaim takes the session out of the pacts that the viewer's word does not settle, and reports whether that is done.
 // The caller must then abandon the session, and call the function once it has closed. This edge then takes it over anew.
-// It has sent no media since stoppedAt, and the viewer has had none from the backup, so it may begin at any later keyframe.
+// It has sent no media since stoppedAt, and the viewer has had none from the backup, so it may begin at the next keyframe after its last frame.
 func (c *Cover) Reclaim(now, stoppedAt mono.Time, conn Conn, session Session) (takeOver func(), ok bool) {
 	l, owned := c.leases, c.owned()
 	l.appealed = true
@@ -69,6 +67,9 @@ func (c *Cover) Reclaim(now, stoppedAt mono.Time, conn Conn, session Session) (t
 	}
 	state, lineup := session.State(true), owned.lineup.Load().Lineup
 	state.Generation++ // that of the appeal, which no backup is told
+	for i := range state.Streams {
+		state.Streams[i].Place.Parked = true
+	}
 	lineup.Places = slices.Clone(lineup.Places)
 	lineup.Places[lineup.Owner].Process = l.owner.config.Process
 	lineup.Failures += lease.AppealJumps - 1 // the takeover counts the last

@@ -102,7 +102,7 @@ func (c *Cover) readPacts() (until mono.Time, spent uint64, won bool) {
 func (c *Cover) upkeep(now mono.Time, conn Conn, session Session) {
 	l := c.leases
 	c.upkeepAt = l.upkeep(now, conn, session, !c.unseated)
-	c.upkeepFrom, c.limit = l.packets.DueAt(now.Sub(l.askedAt)), l.packets.Limit()
+	c.upkeepFrom, c.limit = l.dueAt(now), l.packets.Limit()
 	bounds := transport.Lease{Packets: c.limit}
 	for r, b := range l.bonds {
 		if c.pacts[r] = nil; b != nil {

@@ -29,6 +29,7 @@ type leases struct {
 	inherited  bool                               // it has come from another edge
 	appealed   bool                               // its viewer has backed this edge, so it leaves all pacts
 	probation  uint64                             // its limit until the viewer has backed this edge, or zero. It enters no pact meanwhile
+	flagged    bool                               // as of the latest lease
 	covered    bool                               // a backup could take over
 
 	readyAt  mono.Time // when it could first have entered a pact
@@ -78,7 +79,7 @@ func (l *leases) upkeep(now mono.Time, conn Conn, session Session, seated bool) 
 			owned.leased[r].Store(leased)
 		}
 	}
-	if now >= l.staleAt || conn.Counts().Packets >= l.packets.DueAt(now.Sub(l.askedAt)) {
+	if now >= l.staleAt || conn.Counts().Packets >= l.dueAt(now) {
 		l.askedAt, l.staleAt, l.path = now, now.Add(budget.RefreshInterval), conn.Path()
 		l.ask(conn, session, nil)
 	}
@@ -222,6 +223,7 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 		return
 	}
 	state, terms := session.State(needsSecrets != [lease.MaxBackups]bool{}), l.packets.Ask(conn.Counts().Packets)
+	l.flagged = state.Flagged
 	exposed := !l.covered // no backup could take over, so one is told at once
 	for r := range lease.Rank(lease.MaxBackups) {
 		if !l.packets.Leasing(r) {
@@ -231,6 +233,11 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 		next := &message.Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Path: conn.Path(), State: message.PackLater(&state), Added: state.Added, Terms: state.LeaseTerms()}
 		if next.Witnessed = state.Witnessed && b.pact.outlivesZone && b.session.lineup.Load().mayStayAt(b.place); !next.Witnessed {
 			b.unwitnessed = terms.Number
+		}
+		if state.Flagged && b.pact.outlivesZone && b.session.lineup.Load().mayStayAt(b.place) {
+			next.FlagWindow = b.pact.flagWindow()
+		} else {
+			b.unflagged = terms.Number
 		}
 		if needsSecrets[r] {
 			next.Secrets = state.Secrets

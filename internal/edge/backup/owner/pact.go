@@ -63,6 +63,7 @@ type bond struct {
 	// These belong to the shard.
 	asked, read *lease.Terms // of the latest lease, and of the latest whose grant it has seen
 	unwitnessed uint64       // the number of the latest lease that allows no appeal
+	unflagged   uint64       // and of the latest that does not have the flag read
 	told        *lineup      // the latest that went with a lease
 }
 

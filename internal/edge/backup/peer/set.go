@@ -45,6 +45,14 @@ func (s *Set) Need(name string) *Peer {
 
 func (s *Set) list(p *Peer, m Member) { p.Member, p.Listed, p.Abroad = m, true, m.Zone != s.zone }
 
+// ForeignZone returns a member's zone, unless that is the edge's own.
+func (s *Set) ForeignZone(name string) string {
+	if i := slices.IndexFunc(s.members, func(m Member) bool { return m.Name == name && m.Zone != s.zone }); i >= 0 {
+		return s.members[i].Zone
+	}
+	return ""
+}
+
 // Find returns the peer of a name, or nil if it has never been needed.
 func (s *Set) Find(name string) *Peer { return s.byName[name] }
 

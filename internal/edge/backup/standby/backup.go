@@ -4,6 +4,7 @@ package standby
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/loop"
@@ -43,6 +44,9 @@ type Backup struct {
 	unfed    []*unfed
 	draining bool   // it makes no more promises
 	holds    uint64 // the number of the latest
+
+	expected atomic.Int64
+	expectAt mono.Time // when it may be counted again; zero until an owner is in another zone
 }
 
 // New returns a Backup without sessions.
@@ -62,7 +66,7 @@ func (b *Backup) Watch(now mono.Time) mono.Time {
 	for _, o := range b.owners {
 		next = min(next, b.watch(now, o))
 	}
-	return next
+	return min(next, b.expect(now))
 }
 
 // ReviewArbiters keeps in touch with those of the open pacts.

@@ -29,12 +29,13 @@ type Standby interface {
 	ExpectCheck()
 	// Add says that the viewer has added streams since its offer. It names all of those each time.
 	Add(broadcast string, streams []string)
-	// These five are as in transport.Session.
+	// These six are as in transport.Session.
 	Restarted(local, peer transport.Credentials)
 	Recall(paths []udp.Ends, selected bool)
 	ViewerMoved(paths []udp.Ends)
 	Probe(since mono.Time)
 	AnsweredAt() mono.Time
+	ReadFlag(*transport.FlagReading)
 	// TakeOver goes on with the session, or says why not. Unless that is ErrNoRoomYet, it closes the standby.
 	TakeOver(Migration) error
 	// Abort is as in transport.Session.

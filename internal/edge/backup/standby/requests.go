@@ -113,6 +113,9 @@ func (b *Backup) renew(now mono.Time, o *ownerState, renewal *message.Renewal, r
 	}
 	if pact != earlier {
 		o.panel, o.node, o.allowance = b.peers.NewPanel(renewal.Panel), renewal.Node, renewal.Allowance
+		if o.zone = b.peers.ForeignZone(o.node); o.zone != "" {
+			b.expectAt = now
+		}
 		b.loop.Kick() // there is a new deadline to watch
 	}
 	reply.Contested = o.panel.Claimed()

@@ -70,6 +70,7 @@ type Takeover struct {
 	migration   Migration
 	replica     *replica
 	passOnUntil mono.Time // zero if this edge has heard the viewer
+	flag        flagCheck
 }
 
 // takeover turns a replica into a session of this edge.
@@ -124,7 +125,7 @@ func (t *Takeover) Try() error {
 	err := t.seat()
 	if err == nil {
 		t.migration.Arrival.Seated()
-	} else if !errors.Is(err, ErrNoRoomYet) {
+	} else if !errors.Is(err, ErrNoRoomYet) && !errors.Is(err, ErrAwaitsFlag) && !errors.Is(err, ErrOwnerGoesOn) {
 		t.migration.Arrival.Failed()
 	}
 	return err
@@ -139,6 +140,9 @@ func (t *Takeover) seat() error {
 		return errLapsed
 	}
 	if m.Viewing == nil {
+		if err := t.readFlag(mono.Now()); err != nil {
+			return err
+		}
 		if m.Viewing, m.Secrets = new(message.Viewing), r.latest.Secrets; r.latest.Terms != nil {
 			m.Terms = *r.latest.Terms
 		}
@@ -159,7 +163,7 @@ func (t *Takeover) PassOn(refusal error) bool {
 		return false
 	}
 	taker, ok := m.Arrival.Taker()
-	if !ok || m.OnProbation && !taker.HeedsProbation() || t.passOnUntil == 0 && mono.Now().Sub(m.StoppedAt) < budget.TurnWait && r.backup.edge.Condition().Room > 0 || !taker.Promises(mono.Now()) {
+	if !ok || (m.OnProbation || r.latest.FlagWindow != 0) && !taker.HeedsProbation() || t.passOnUntil == 0 && mono.Now().Sub(m.StoppedAt) < budget.TurnWait && r.backup.edge.Condition().Room > 0 || !taker.Promises(mono.Now()) {
 		return false
 	}
 	r.standby.Close()

@@ -18,6 +18,7 @@ import (
 // ownerState is what is known of an edge whose sessions this one backs up. It is kept for good, so that a pact which has ended is never opened again.
 type ownerState struct {
 	node      string
+	zone      string // empty if it is this edge's own
 	side      lease.Backup
 	panel     *peer.Panel   // of the latest pact
 	allowance time.Duration // likewise
