@@ -15,7 +15,7 @@ import (
 const vendor = "assets/vendor/"
 
 // entryPoints are the modules that are served together with all that they import.
-var entryPoints = []string{"assets/player/index.js", "assets/player/page.js", "assets/publish/page.js", "assets/fleet/page.js"}
+var entryPoints = []string{"assets/player/index.js", "assets/player/page.js", "assets/check/page.js", "assets/publish/page.js", "assets/fleet/page.js"}
 
 // assets has a function for each asset, which prepares it at its first call. A node that serves no page so spends nothing on them.
 var assets = listAssets()

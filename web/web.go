@@ -1,4 +1,4 @@
-// Package web serves the pages that are built into the binary: the player, the publisher and the
+// Package web serves the pages that are built into the binary: the player, the check of a device, the publisher and the
 // fleet view. They are plain ES modules, which a node bundles when they are first asked for.
 package web
 
@@ -48,11 +48,13 @@ func hashSource(library string) string {
 	return "'sha256-" + base64.StdEncoding.EncodeToString(hash[:]) + "'"
 }
 
-// MountPublic adds a front door's pages: /watch/{broadcast}, /publish/{broadcast}/{stream} and
+// MountPublic adds a front door's pages: /watch/{broadcast}, /check/{broadcast}, /publish/{broadcast}/{stream} and
 // /assets/. They hold no secrets, so they need no token.
 func MountPublic(mux *http.ServeMux) {
 	mux.Handle("GET /watch/{broadcast}", page("watch.html", "../", watchPolicy))
 	mux.Handle("GET /publish/{broadcast}/{stream}", page("publish.html", "../../", publishPolicy))
+	mux.Handle("GET /check/{broadcast}", page("check.html", "../", publishPolicy))
+	mux.HandleFunc("GET /check/{broadcast}/{$}", dropSlash)
 	mux.HandleFunc("GET /watch/{broadcast}/{$}", dropSlash)
 	mux.HandleFunc("GET /publish/{broadcast}/{stream}/{$}", dropSlash)
 	mountAssets(mux)

@@ -80,6 +80,7 @@ type Edge struct {
 	backedUp     streamCounts
 	reserve      atomic.Uint64 // the bits of a float64: the share of its room that is kept for viewers who fail over
 	draining     atomic.Bool
+	rehearsedAt  atomic.Int64 // a mono.Time
 	goodbyes     atomic.Int64 // inherited sessions that wait to be turned away
 	movers       atomic.Int64
 

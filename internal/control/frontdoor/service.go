@@ -21,19 +21,20 @@ import (
 
 // What a door asks of a session service.
 const (
-	watchCall   rpc.Method[signal.WatchRequest, placement.Reply]   = "watch"
-	publishCall rpc.Method[signal.PublishRequest, placement.Reply] = "publish"
-	limitCall   rpc.Method[signal.PublishRequest, timed.Message]   = "limit"
-	loadCall    rpc.Method[fleet.Role, signal.Load]                = "load"
-	streamsCall rpc.Method[listingRequest, Listing]                = "streams"
-	noShowCall  rpc.Method[uint64, bool]                           = "no-show"
-	findCall    rpc.Method[string, struct{}]                       = "find"
-	statusCall  rpc.Method[string, signal.SenderStatus]            = "sender"
-	failedCall  rpc.Method[string, struct{}]                       = "source-failed"
-	endCall     rpc.Method[string, struct{}]                       = "end"
-	renewCall   rpc.Method[renewRequest, renewReply]               = "renew"
-	layersCall  rpc.Method[layersRequest, layersReply]             = "layers"
-	iceCall     rpc.Method[iceRequest, iceReply]                   = "ice"
+	watchCall    rpc.Method[signal.WatchRequest, placement.Reply]   = "watch"
+	publishCall  rpc.Method[signal.PublishRequest, placement.Reply] = "publish"
+	limitCall    rpc.Method[signal.PublishRequest, timed.Message]   = "limit"
+	loadCall     rpc.Method[fleet.Role, signal.Load]                = "load"
+	streamsCall  rpc.Method[listingRequest, Listing]                = "streams"
+	noShowCall   rpc.Method[uint64, bool]                           = "no-show"
+	findCall     rpc.Method[string, struct{}]                       = "find"
+	statusCall   rpc.Method[string, signal.SenderStatus]            = "sender"
+	failedCall   rpc.Method[string, struct{}]                       = "source-failed"
+	endCall      rpc.Method[string, struct{}]                       = "end"
+	renewCall    rpc.Method[renewRequest, renewReply]               = "renew"
+	layersCall   rpc.Method[layersRequest, layersReply]             = "layers"
+	rehearseCall rpc.Method[string, struct{}]                       = "rehearse"
+	iceCall      rpc.Method[iceRequest, iceReply]                   = "ice"
 )
 
 type iceRequest struct {
@@ -60,6 +61,7 @@ type Edge interface {
 	AwaitMigration(ctx context.Context, session string) error
 	ConfirmOwner(ctx context.Context, session string) (isViewer bool, err error)
 	RelistBackups(ctx context.Context, session, fragment string) (string, error)
+	Rehearse(ctx context.Context, session string) error
 	Load() signal.Load
 	Left() *signal.Left
 	Needs(signal.WatchRequest) signal.Rate
@@ -106,6 +108,7 @@ type SessionService struct {
 // Open makes the session service answer calls at the endpoint.
 func (d SessionService) Open(calls *rpc.Endpoint) {
 	d.restarting = new(sync.Mutex)
+	itself := func(session string) string { return session }
 	if d.Edge != nil {
 		watchCall.Handle(calls, d.watch)
 		watchOnTermsCall.Handle(calls, func(ctx context.Context, w watchOnTerms) (placement.Reply, error) {
@@ -113,6 +116,9 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 			return d.watch(ctx, w.Request)
 		})
 		noShowCall.Handle(calls, func(_ context.Context, serial uint64) (bool, error) { return d.Edge.NeverConnected(serial), nil })
+		rehearseCall.Handle(calls, afterMigration(d.Edge, itself, func(ctx context.Context, session string) (struct{}, error) {
+			return struct{}{}, d.Edge.Rehearse(ctx, session)
+		}))
 		streamsCall.Handle(calls, func(_ context.Context, r listingRequest) (Listing, error) { return d.Streams(r.Broadcasts) })
 	}
 	if d.Origin != nil {
@@ -126,7 +132,6 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 		})
 	}
 	loadCall.Handle(calls, d.poll)
-	itself := func(session string) string { return session }
 	findCall.Handle(calls, afterMigration(d.Edge, itself, d.find))
 	statusCall.Handle(calls, d.status)
 	endCall.Handle(calls, afterMigration(d.Edge, itself, d.end))

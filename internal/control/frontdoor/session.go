@@ -122,7 +122,7 @@ func (d *Door) patchICE(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-// patchJSON renews a session's token, or changes what its viewer wants.
+// patchJSON renews a session's token, changes what its viewer wants, or has it migrate.
 func (d *Door) patchJSON(w http.ResponseWriter, r *http.Request) error {
 	body, err := readBody(w, r, maxPatch)
 	if err != nil {
@@ -130,12 +130,17 @@ func (d *Door) patchJSON(w http.ResponseWriter, r *http.Request) error {
 	}
 	var change struct {
 		signal.Choice
-		Renew bool
+		Renew, Migrate bool
 	}
 	malformed := json.Unmarshal([]byte(body), &change)
 	request := layersRequest{Session: r.PathValue("session"), Choice: change.Choice, Whole: true}
 	switch chooses := len(request.touches()) > 0; {
-	case malformed != nil || change.Renew == chooses:
+	case malformed == nil && change.Migrate && !change.Renew && !chooses:
+		if _, err = callHolder(d, r, rehearseCall, request.Session); err == nil {
+			w.WriteHeader(http.StatusAccepted)
+		}
+		return err
+	case malformed != nil || change.Migrate || change.Renew == chooses:
 		return errBadChoice
 	case change.Renew:
 		return d.renewToken(w, r, change.Serial)

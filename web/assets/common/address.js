@@ -6,7 +6,7 @@
 export function readAddress(href) {
   const url = new URL(href);
   const fragment = new URLSearchParams(url.hash.slice(1));
-  const [, prefix = '', names = ''] = url.pathname.match(/^(.*?)\/(?:watch(?=\/[^/]+$)|publish(?=\/[^/]+\/[^/]+$))\/(.*)$/) ?? [];
+  const [, prefix = '', names = ''] = url.pathname.match(/^(.*?)\/(?:(?:watch|check)(?=\/[^/]+$)|publish(?=\/[^/]+\/[^/]+$))\/(.*)$/) ?? [];
   return {
     /** With the prefix that a load balancer may have put before the page's own name. */
     server: url.origin + prefix,

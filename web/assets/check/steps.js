@@ -1,0 +1,174 @@
+// The steps of the check of a device. Each returns what it has found, or throws what has failed.
+import { sessionPath } from '../common/doors.js';
+import { Refusal } from '../common/refusal.js';
+import { sleep } from '../common/sleep.js';
+import { describe } from '../player/words.js';
+
+/** @import { Viewer } from '../player/viewer.js' */
+
+/**
+ * @typedef {object} Bench
+ * @property {Viewer} viewer
+ * @property {string} broadcast
+ * @property {HTMLVideoElement} spare a video element for HLS
+ * @property {(action: () => void) => Promise<void>} tap asks for a click, and acts within it
+ */
+
+const POLL_MS = 50;
+const PATIENCE_MS = 12_000;
+/** Video counts as playing once it has shown this many pictures. */
+const PICTURES = 5;
+
+/** Says that the fleet or the stream gives a step nothing to try. */
+export class Untried extends Error {}
+
+/**
+ * Waits for something.
+ * @param {() => unknown} holds
+ * @param {() => Error} otherwise
+ */
+async function until(holds, otherwise) {
+  const began = performance.now();
+  while (!(await holds())) {
+    if (performance.now() - began > PATIENCE_MS) throw otherwise();
+    await sleep(POLL_MS);
+  }
+}
+
+/**
+ * Waits until a video has shown some pictures after something has happened, and returns its longest freeze meanwhile, in ms.
+ * @param {HTMLVideoElement} video
+ * @param {() => unknown} happened
+ * @param {() => Error} otherwise
+ */
+async function playsAfter(video, happened, otherwise) {
+  let [shown, longest, shownAt, over] = [0, 0, performance.now(), false];
+  const note = () => {
+    const now = performance.now();
+    [shown, longest, shownAt] = [happened() ? shown + 1 : 0, Math.max(longest, now - shownAt), now];
+    if (!over) onPicture(video, note);
+  };
+  onPicture(video, note);
+  await until(() => shown >= PICTURES, otherwise).finally(() => (over = true));
+  return Math.round(longest);
+}
+
+/**
+ * @param {HTMLVideoElement} video
+ * @param {() => void} listener is called once, at the next picture
+ */
+function onPicture(video, listener) {
+  if (video.requestVideoFrameCallback) video.requestVideoFrameCallback(listener);
+  else /** @type {HTMLElement} */ (video).addEventListener('timeupdate', listener, { once: true });
+}
+
+/** @param {Viewer} viewer */
+const mainOf = (viewer) => viewer.pictures.find(({ name }) => name === viewer.main);
+
+/** @param {Viewer} viewer */
+const excuse = (viewer) => new Error(describe(viewer.state, viewer.refusal).filter(Boolean).join(': '));
+
+/**
+ * Returns the main picture's video and session, which the later steps need.
+ * @param {Viewer} viewer
+ */
+function playing(viewer) {
+  const [picture, { session }] = [mainOf(viewer), viewer];
+  if (!picture || !session || viewer.state !== 'playing') throw new Untried('nothing plays');
+  return { video: picture.video, session };
+}
+
+/**
+ * Returns the statistics of the tracks of a kind.
+ * @param {Viewer} viewer
+ * @param {string} kind
+ */
+const tracksOf = (viewer, kind) => viewer.session?.connection.stats.filter((entry) => entry.type === 'inbound-rtp' && entry.kind === kind) ?? [];
+
+/** @param {Viewer} viewer */
+function isAudible({ sound, session }) {
+  return !sound.muted && session?.lines.some((line) => line.audible(performance.now()) && line.speaker?.paused === false);
+}
+
+/** @type {Record<string, (bench: Bench) => Promise<string>>} */
+export const STEPS = {
+  async Codecs() {
+    const named = (/** @type {string} */ kind) => globalThis.RTCRtpReceiver?.getCapabilities(kind)?.codecs.map(({ mimeType }) => mimeType.split('/')[1]) ?? [];
+    const had = ['H264', 'VP8', 'AV1', 'H265', 'opus'].filter((codec) => [...named('video'), ...named('audio')].includes(codec));
+    if (!had.includes('opus')) throw new Error('the browser has no WebRTC');
+    return had.join(', ');
+  },
+
+  async Start({ viewer, tap }) {
+    await until(() => viewer.state === 'failed' || viewer.firstPictureMs !== undefined || mainOf(viewer)?.needsClick, () => excuse(viewer));
+    await sleep(2 * POLL_MS); // a refusal to play comes just after the first picture may
+    const picture = mainOf(viewer);
+    if (!picture || viewer.state === 'failed') throw excuse(viewer);
+    const clicked = picture.needsClick;
+    if (clicked) await tap(() => (viewer.sound.muted = false));
+    await playsAfter(picture.video, () => true, () => new Error('video arrives, and is not shown'));
+    const codec = viewer.session?.connection.stats.find(({ id }) => id === tracksOf(viewer, 'video')[0]?.codecId)?.mimeType.replace('video/', '');
+    return `${codec ?? 'video'} ${clicked ? 'after a click' : `after ${Math.round(viewer.firstPictureMs ?? 0)} ms`}`;
+  },
+
+  async Audio({ viewer, tap }) {
+    playing(viewer);
+    if (!tracksOf(viewer, 'audio').some(({ packetsReceived }) => packetsReceived > 0)) throw new Untried('the stream has no audio');
+    const clicked = viewer.sound.muted;
+    if (clicked) await tap(() => (viewer.sound.muted = false));
+    await until(() => isAudible(viewer), () => new Error('audio arrives, and is not played'));
+    return clicked ? 'plays after a click' : 'plays';
+  },
+
+  async 'Change of layer'({ viewer }) {
+    const { video } = playing(viewer);
+    const heights = [];
+    for (const quality of /** @type {const} */ (['low', 'auto'])) {
+      const [before, began] = [video.videoHeight, performance.now()];
+      viewer.quality = quality;
+      // It may be on the lowest layer already, and a stream may have no other.
+      const settled = () => video.videoHeight !== before || performance.now() - began > (quality === 'low' ? PATIENCE_MS / 3 : PATIENCE_MS * 0.8);
+      await playsAfter(video, settled, () => new Error(`the video froze on the way to ${quality} quality`));
+      heights.push(video.videoHeight);
+    }
+    if (heights[0] >= heights[1]) throw new Untried(`only ${heights[0]} lines came: the stream has one layer, or the link is slow`);
+    return `from ${heights[0]} to ${heights[1]} lines`;
+  },
+
+  async Migration({ viewer }) {
+    const { video, session, session: { edge, connection: { reply } } } = playing(viewer);
+    let refusal = new Refusal('no-better-edge', '');
+    const ask = () => viewer.doors.ask((reply && sessionPath(reply)) ?? '', { method: 'PATCH', type: 'application/json', body: '{"migrate":true}' });
+    await until(() => ask().catch((error) => ((refusal = Refusal.from(error, 'browser')), sleep(10 * POLL_MS))), () => new Untried(refusal.message));
+    const freeze = await playsAfter(video, () => session.edge !== edge || viewer.session !== session, () => new Error(`the video did not go on at another edge than ${edge}`));
+    if (viewer.session !== session) throw new Error('the browser did not follow its session, and needed a new one');
+    return `from ${edge} to ${session.edge}, with at most ${freeze} ms between pictures`;
+  },
+
+  async Reconnection({ viewer }) {
+    const { video, session } = playing(viewer);
+    const heard = isAudible(viewer);
+    await viewer.doors.ask((session.connection.reply && sessionPath(session.connection.reply)) ?? '', { method: 'DELETE' });
+    const freeze = await playsAfter(video, () => viewer.session !== session, () => excuse(viewer));
+    if (heard) await until(() => isAudible(viewer), () => new Error('the video came back without its audio'));
+    return `after a freeze of ${freeze} ms`;
+  },
+
+  async "The browser's own HLS"({ viewer, broadcast, spare, tap }) {
+    if (!spare.canPlayType('application/vnd.apple.mpegurl')) throw new Untried('the browser has none');
+    const path = encodeURIComponent(broadcast);
+    const { hls: [server] = [], streams: [first] = [] } = JSON.parse((await viewer.doors.ask(`/streams/${path}`)).body);
+    if (!server || !first) throw new Untried(server ? 'nothing is live' : 'the fleet has no packager');
+    Object.assign(spare, { hidden: false, muted: true, src: `${server}/hls/${path}/${encodeURIComponent(viewer.main || first)}/index.m3u8?token=${encodeURIComponent(viewer.doors.bearer)}` });
+    spare.scrollIntoView(); // Safari plays no muted video that is out of view
+    spare.play().catch((error) => (error.name === 'NotAllowedError' ? tap(() => spare.play().catch(() => {})) : undefined));
+    try {
+      await playsAfter(spare, () => true, () => new Error(`it did not play (error ${spare.error?.code ?? 'none'})`));
+      return `${spare.videoHeight} lines`;
+    } finally {
+      spare.hidden = true;
+      spare.removeAttribute('src');
+      spare.load();
+    }
+  },
+};
