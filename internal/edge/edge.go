@@ -96,6 +96,7 @@ func New(config Config) *Edge {
 		shards: make([]sender.Shard, shards), joins: config.Joins, stop: make(chan struct{}),
 	}
 	e.register = cmp.Or(config.Register, new(audience.Register))
+	e.Reuse(config.Endpoint.RestedSince)
 	e.manyStreams = config.ManyStreams
 	e.covers = cover.Shared{Backups: config.Backups, Source: &e.Source, Reach: &e.reach, Newcomers: &e.newcomers, Draining: &e.draining, RotatedWithin: config.RotatedWithin}
 	e.control.controller.Stated = overload.Stated{Bitrate: float64(config.Bitrate), Packets: float64(config.Packets), NoDoor: config.NoDoor}

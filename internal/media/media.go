@@ -136,6 +136,8 @@ type Frame struct {
 	// Payloads are ready-made RTP payloads of at most MaxPayload bytes, cut
 	// evenly so that they can share a segmented send.
 	Payloads [][]byte
+	// Loan, at an edge, may say that the payloads' bytes do not last as long as the frame. Their lengths do.
+	Loan *Loan
 }
 
 // Keep takes back the marks by which a viewer may go without the frame. It is for the origin, when it adds data to one.

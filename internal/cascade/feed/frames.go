@@ -25,6 +25,12 @@ type Sink interface {
 	End(id media.StreamID)
 }
 
+// Lender is a Sink that has memory for the video frames that it is about to be given.
+type Lender interface {
+	// Lend returns at least so many bytes, or nil.
+	Lend(size int) *media.Loan
+}
+
 // framer is the side of a feed that faces an edge's sink.
 type framer struct {
 	assembler  assembler
@@ -44,6 +50,7 @@ func (s *Set) assemble(now mono.Time, f *Feed, chunk *wire.Chunk) {
 	if frame == nil {
 		return
 	}
+	f.frames.assembler.fill(frame, s.sink)
 	// A still picture has no deltas to show that its keyframe is missing.
 	if frame.Track == media.Audio && !frame.Alone && !slices.Contains(f.frames.assembler.chained[:media.VideoTracks], true) {
 		for layer := range media.TrackID(media.VideoTracks) {
@@ -90,6 +97,8 @@ func (s *Set) stopKeeping(r *catalog.Record) {
 // whose chain is whole. Its zero value suits the point after a gap.
 type assembler struct {
 	frame   *media.Frame // the one now arriving
+	bytes   []byte       // its payloads so far, since a chunk's may not last
+	ends    []int        // where each of them ends
 	chained [media.Tracks]bool
 	intact  [media.Tracks]bool // no frame of the track has been missed since the last one that was let through
 }
@@ -102,16 +111,16 @@ func newAssembler(atStart bool) (a assembler) {
 	return a
 }
 
-// add takes the next chunk, and returns the frame that it completes, if that can be decoded and lies after floor.
+// add takes the next chunk, and returns the frame that it completes, if that can be decoded and lies after floor. It has no payloads until fill.
 func (a *assembler) add(chunk *wire.Chunk, floor media.Position) (frame *media.Frame, needsKeyframe bool) {
 	if chunk.First {
-		a.frame = chunk.Frame()
+		a.frame, a.bytes, a.ends = chunk.Frame(), a.bytes[:0], a.ends[:0]
 	}
 	if a.frame == nil {
 		return nil, false
 	}
-	a.frame.Payloads = append(a.frame.Payloads, chunk.Payload)
-	if len(a.frame.Payloads) > media.MaxFramePayloads {
+	a.bytes = append(a.bytes, chunk.Payload...)
+	if a.ends = append(a.ends, len(a.bytes)); len(a.ends) > media.MaxFramePayloads {
 		*a = assembler{}
 		return nil, false
 	}
@@ -126,4 +135,20 @@ func (a *assembler) add(chunk *wire.Chunk, floor media.Position) (frame *media.F
 		return nil, true
 	}
 	return frame, false
+}
+
+// fill gives the frame that has just been completed its payloads, in one piece of memory.
+func (a *assembler) fill(frame *media.Frame, sink Sink) {
+	if lender, lends := sink.(Lender); lends && frame.Track != media.Audio {
+		frame.Loan = lender.Lend(len(a.bytes))
+	}
+	var memory []byte
+	if frame.Loan != nil {
+		memory = *frame.Loan.Memory
+	}
+	memory, frame.Payloads = append(memory[:0], a.bytes...), make([][]byte, len(a.ends))
+	start := 0
+	for i, end := range a.ends {
+		frame.Payloads[i], start = memory[start:end:end], end
+	}
 }

@@ -121,6 +121,9 @@ func (s *Set) adopt(now, sentAt mono.Time, r *catalog.Record, span catalog.Span,
 
 // TakeChunk stores a chunk from a parent, releases all that no longer has a gap before it, and reports whether the chunk was new.
 func (s *Set) TakeChunk(now mono.Time, f *Feed, chunk *wire.Chunk) bool {
+	if s.sink == nil || chunk.Seq != f.intake.window.Next() { // it will be kept beyond this call
+		chunk = chunk.Own()
+	}
 	isNew := f.intake.window.Put(now, chunk.Seq, chunk)
 	s.drain(now, f)
 	s.noteHoles(f)

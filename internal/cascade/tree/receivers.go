@@ -273,6 +273,7 @@ type Edge struct {
 func newEdge(config Config) *Edge {
 	e := &Edge{records: config.Records, seatless: config.Seatless, subscriptions: subscriptions{renewedAt: map[media.StreamID]mono.Time{}}}
 	e.receiver = newReceiver(config, e, config.Sink)
+	e.decoder.Borrowed = new(wire.Chunk)
 	e.Split = health.NewSplit(e.monitor, e.edges)
 	return e
 }

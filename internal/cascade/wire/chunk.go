@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"bytes"
+
 	"spillway.example/spillway/internal/control/framing"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/repair"
@@ -28,7 +30,16 @@ type Chunk struct {
 	Skew, Slip    media.Position
 	Payload       []byte // points into the encoded message
 
-	encoded []byte
+	encoded  []byte
+	borrowed bool // from a Decoder, until that reads its next message
+}
+
+// Own returns the chunk, or a copy if it would not outlast the next message.
+func (k *Chunk) Own() *Chunk {
+	if k.borrowed {
+		k, _ = ParseChunk(bytes.Clone(k.encoded)) // it has been read once
+	}
+	return k
 }
 
 // Encoded returns the chunk as a message.
@@ -67,14 +78,21 @@ func (k *Chunk) code(c *framing.Coder) {
 
 // ParseChunk reads an encoded chunk, and keeps data.
 func ParseChunk(data []byte) (*Chunk, error) {
-	if len(data) == 0 || data[0] != tagChunk {
-		return nil, ErrMalformed
-	}
-	k, c := &Chunk{encoded: data}, framing.Consuming(data[1:])
-	if k.code(&c); c.Failed() {
+	k := &Chunk{encoded: data}
+	if !k.parse() {
 		return nil, ErrMalformed
 	}
 	return k, nil
+}
+
+// parse fills in a chunk that has nothing but its encoding.
+func (k *Chunk) parse() bool {
+	if len(k.encoded) == 0 || k.encoded[0] != tagChunk {
+		return false
+	}
+	c := framing.Consuming(k.encoded[1:])
+	k.code(&c)
+	return !c.Failed()
 }
 
 // maxPadding is the most that a chunk is padded by. Sending that many bytes

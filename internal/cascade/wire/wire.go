@@ -76,12 +76,14 @@ type listing interface {
 // Decoder reads the messages that one node receives.
 type Decoder struct {
 	Protocol *protocol.Agreement // is told of every sender's versions
+	// Borrowed, if it is set, is what every Chunk message is read into. It then points into the data, and must be kept by Chunk.Own.
+	Borrowed *Chunk
 }
 
 // Parse is Decoder.Parse for a reader that is no member of a fleet.
 func Parse(data []byte) (Message, error) { return Decoder{}.Parse(data) }
 
-// Parse reads one message. The result shares no memory with data.
+// Parse reads one message. The result shares no memory with data, unless it is d.Borrowed.
 // Any error but ErrMalformed means a sound message of another release, which is to be ignored.
 func (d Decoder) Parse(data []byte) (Message, error) {
 	if len(data) == 0 || len(data) > MaxMessage {
@@ -90,9 +92,12 @@ func (d Decoder) Parse(data []byte) (Message, error) {
 	var message Message
 	switch data[0] {
 	case tagChunk:
-		chunk, err := ParseChunk(bytes.Clone(data))
-		if err != nil {
-			return nil, err
+		chunk := d.Borrowed
+		if chunk == nil {
+			chunk, data = new(Chunk), bytes.Clone(data)
+		}
+		if *chunk = (Chunk{encoded: data, borrowed: d.Borrowed != nil}); !chunk.parse() {
+			return nil, ErrMalformed
 		}
 		return chunk, nil
 	case tagSymbol:

@@ -90,7 +90,7 @@ func (p *Publication) newestPosition() media.Position { return media.Position(p.
 // offered returns how many layers the publication may come to have.
 func (p *Publication) offered() int { return cmp.Or(int(p.told.Load()), media.MaxLayers) }
 
-func (p *Publication) add(now mono.Time, f *media.Frame) {
+func (p *Publication) add(now mono.Time, f *media.Frame, lender *lender) {
 	liveAt := p.liveAt.Load()
 	if liveAt == 0 {
 		p.name, p.concurrent, p.resumed, p.lead = f.Publication.Name, f.Publication.Concurrent, f.Publication.Resumed, f.Publication.Lead
@@ -110,7 +110,7 @@ func (p *Publication) add(now mono.Time, f *media.Frame) {
 		p.pictured = max(p.pictured, f.Position)
 		p.tracks[f.Track].trail(now, p.pictured-f.Position)
 	}
-	p.tracks[f.Track].add(now, f)
+	p.tracks[f.Track].add(now, f, lender)
 	if f.Track == media.Audio {
 		if f.Alone {
 			p.told.Store(int32(f.Layers))

@@ -18,7 +18,7 @@ func TestARiseOfTheBitrateShowsWithinASecondAndKeyframesAreNone(t *testing.T) {
 				if n++; key {
 					bytes *= 10
 				}
-				track.add(mono.Start, &media.Frame{Key: key, Position: media.Position(n) * media.Second / 30, Payloads: [][]byte{make([]byte, bytes)}})
+				track.add(mono.Start, &media.Frame{Key: key, Position: media.Position(n) * media.Second / 30, Payloads: [][]byte{make([]byte, bytes)}}, nil)
 				check()
 			}
 		}

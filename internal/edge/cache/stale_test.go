@@ -247,7 +247,7 @@ func TestAQueueThatBuildsOnTheUplinkIsNoSlowEncoder(t *testing.T) {
 		for at := time.Duration(0); at < 6*time.Second; at += step {
 			queued := min(max(at-start, 0), most)
 			now := mono.Start.Add(at + queued)
-			track.add(now, &media.Frame{Position: 1 + media.Ticks(at)})
+			track.add(now, &media.Frame{Position: 1 + media.Ticks(at)}, nil)
 			if late := track.lateness(now, track.newest.Load().Position); late < queued-time.Millisecond {
 				t.Fatalf("a frame that had queued for %v seems %v late", queued, late)
 			}

@@ -1,7 +1,7 @@
 // Package cache holds an edge's recent frames, and the cursors with which viewers read them.
 //
 // One goroutine writes. Any number read, without a lock: frames are immutable,
-// and a viewer is only a place among them.
+// and a viewer is only a place among them. The memory of payloads that have left the cache is used again (lender.go).
 package cache
 
 import (
@@ -16,6 +16,7 @@ import (
 type Store struct {
 	streams   atomic.Pointer[map[media.StreamID]*Publication] // replaced, never changed
 	histories []history                                       // the writer's; that of the stream which ended last is at the end
+	lender    lender
 }
 
 // current returns every stream's publication. The caller must not change it.
@@ -48,8 +49,9 @@ func (s *Store) End(id media.StreamID) { s.replace(id, false) }
 // Frame adds a frame. A delta must follow the frame that it depends on.
 func (s *Store) Frame(now mono.Time, id media.StreamID, f *media.Frame) {
 	if p := s.Publication(id); p != nil {
-		p.add(now, f)
+		p.add(now, f, &s.lender)
 	}
+	s.lender.reclaim(now)
 }
 
 func (s *Store) replace(id media.StreamID, begins bool) {

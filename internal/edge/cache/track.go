@@ -150,7 +150,7 @@ func (t *Track) firstKeyAfter(p media.Position) *Frame {
 	return key
 }
 
-func (t *Track) add(now mono.Time, frame *media.Frame) {
+func (t *Track) add(now mono.Time, frame *media.Frame, lender *lender) {
 	f := &Frame{Frame: frame, number: t.end.Load(), size: frame.Size(), arrived: now}
 	if f.number == 0 {
 		t.opening = f.Position
@@ -159,7 +159,7 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 	f.delayed = transit - t.transit.Add(now, transit-f.Age)
 	f.endsPause = t.endsPause(f)
 	t.measure(f)
-	t.makeRoom(f)
+	t.makeRoom(f, lender)
 	t.cramped.Store(!f.Key && t.at(t.first) == t.key.Load() && (f.number-t.first > maxFrames-maxFrames/crampedOneIn || t.bytes > maxBytes-maxBytes/crampedOneIn))
 	// Readers rely on this order: a layer that they see drawn level has shown its keyframe.
 	t.ring[f.number%maxFrames].Store(f)
@@ -179,7 +179,7 @@ func (t *Track) add(now mono.Time, frame *media.Frame) {
 	t.trailing.Store(0)
 }
 
-func (t *Track) makeRoom(f *Frame) {
+func (t *Track) makeRoom(f *Frame, lender *lender) {
 	t.bytes += f.size
 	for ; t.first < f.number; t.first++ {
 		oldest, key := t.at(t.first), t.key.Load()
@@ -190,6 +190,7 @@ func (t *Track) makeRoom(f *Frame) {
 		t.key.CompareAndSwap(oldest, nil)
 		t.ring[t.first%maxFrames].Store(nil)
 		t.bytes -= oldest.size
+		lender.evict(f.arrived, oldest.Frame)
 	}
 }
 

@@ -64,15 +64,16 @@ func (b *Batch) Take(l *DownTrack, limit int) {
 		taken := len(b.add(l, &l.sending, l.offset, limit, false).payloads)
 		l.seq += repair.Seq(taken)
 		if l.offset += taken; l.offset == len(l.sending.Payloads) {
-			l.sending = sentFrame{}
+			l.finish()
 		}
 	}
+	l.hold()
 }
 
 // Repair gathers a packet that the viewer asks for again, and reports whether the track still has it.
 func (b *Batch) Repair(l *DownTrack, wire uint16) bool {
 	f, seq := l.recall(wire)
-	if f.Frame == nil {
+	if f.Frame == nil || f.Loan.Recalled() {
 		return false
 	}
 	if seq == l.key {

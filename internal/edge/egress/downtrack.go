@@ -34,6 +34,7 @@ type DownTrack struct {
 	unbuffered, restated repair.Seq
 
 	sending sentFrame // the frame in hand
+	holds   bool      // its loan, since it has outlasted a batch
 	largest int32     // scratch, while a batch is lined up
 	offset  int       // how many of its packets have been taken
 	history history
@@ -129,6 +130,7 @@ func (l *DownTrack) Takes(codec media.Codec) bool {
 }
 
 // Begin gives an idle track its next frame. One that the viewer cannot decode is dropped.
+// The caller has just found the frame in the cache, and calls Batch.Take before it rests.
 func (l *DownTrack) Begin(f *media.Frame, stamp media.Position) {
 	if !l.Takes(f.Codec) {
 		return
@@ -140,6 +142,22 @@ func (l *DownTrack) Begin(f *media.Frame, stamp media.Position) {
 			l.key, l.opened = l.seq, 0
 		}
 	}
+}
+
+// hold keeps the payloads of a frame in hand readable, however long the rest of it has to wait.
+func (l *DownTrack) hold() {
+	if !l.Idle() && !l.holds {
+		l.holds = true
+		l.sending.Loan.Hold()
+	}
+}
+
+// finish lets go of the frame in hand.
+func (l *DownTrack) finish() {
+	if l.holds {
+		l.sending.Loan.Release()
+	}
+	l.sending, l.holds = sentFrame{}, false
 }
 
 // FrameOf returns the frame of a packet that the track can still repair, or nil.

@@ -59,6 +59,16 @@ func (m *meter) worked(s *shard, from, to mono.Time) {
 	m.published = m.Work
 }
 
+// RestedSince reports whether every shard has been between two passes since a moment. Handlers run only within a pass.
+func (e *Endpoint) RestedSince(at mono.Time) bool {
+	for _, s := range e.shards {
+		if began := mono.Time(s.meter.began.Load()); began != 0 && began <= at {
+			return false
+		}
+	}
+	return true
+}
+
 func (m *meter) read() (Work, Strain) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
