@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"spillway.example/spillway/internal/control/acme"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/signal"
@@ -56,7 +57,9 @@ type Config struct {
 	TokenIssuer   string   `placeholder:"TEXT" help:"What the claim iss of another site's watch token must be."`
 	TLSCert       string   `name:"tls-cert" placeholder:"FILE" and:"tls" help:"Serve HTTPS with this PEM chain. It is read again when it changes."`
 	TLSKey        string   `name:"tls-key" placeholder:"FILE" and:"tls" help:"The certificate's key."`
-	TURN          []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of."`
+	ACME          string   `name:"acme" placeholder:"DOMAIN" help:"Serve HTTPS with a certificate for this name that the door gets and renews itself, and agree to its authority's terms. The name's port 443 must lead to this door alone."`
+	ACMEDirectory string   `name:"acme-directory" placeholder:"URL" default:"https://acme-v02.api.letsencrypt.org/directory" help:"That authority."`
+	TURN          []string `placeholder:"turn:USER:PASSWORD@HOST:PORT" help:"TURN or STUN servers to tell clients of, in place of the relay that a door with HTTPS has."`
 	TURNSecret    string   `name:"turn-secret" help:"The TURN servers' shared secret. Clients then get passwords that expire, for each server that has none in --turn."`
 
 	StateDir   string `placeholder:"DIR" help:"Keep revocations, timed messages and unsent webhooks in this directory. Each node needs its own (default: one under ~/.config/spillway/nodes)."`
@@ -83,6 +86,7 @@ type plan struct {
 	addresses
 	roles       []fleet.Role
 	certificate *frontdoor.Certificate // nil without HTTPS
+	acme        *acme.Certificate      // in place of that
 	revocations *token.Revocations     // nil without a file
 	iceServers  []frontdoor.ICEServer
 	stateHome   string // what holds the state directory, if that is a default one
@@ -92,7 +96,7 @@ type plan struct {
 
 func (c Config) plan() (*plan, error) {
 	p := &plan{Config: c}
-	for _, step := range []func() error{p.identify, p.checkSizes, p.readAddresses, p.readDoor, p.readAdminCertificate, p.checkPackager, p.checkWebhook, p.readRevocations} {
+	for _, step := range []func() error{p.identify, p.checkSizes, p.readAddresses, p.readACME, p.readDoor, p.readAdminCertificate, p.checkPackager, p.checkWebhook, p.readRevocations} {
 		if err := step(); err != nil {
 			return nil, err
 		}

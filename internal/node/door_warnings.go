@@ -10,6 +10,9 @@ import (
 
 // certificateWarnings says why clients would reject the certificate that is in use.
 func (n *Node) certificateWarnings() (warnings []string) {
+	if n.plan.acme != nil && n.plan.acme.Warning() != "" {
+		return []string{n.plan.acme.Warning()}
+	}
 	certificate := n.plan.certificate
 	if certificate == nil || n.plan.NoDoor {
 		return nil

@@ -47,7 +47,8 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.gauge("members_absent", "Nodes that gossip has lost within the hour, but for those that were drained first.", float64(len(lost)))
 	s.gauge("host_warnings", "Things that the host check would change.", float64(len(n.advice)))
 	s.counter("log_dropped_lines_total", "Lines of the log that were dropped, because nothing read them.", n.machine.DroppedLogLines())
-	s.gauge("certificate_bad", "1 if the door's certificate is out of date, or does not name the host of --url.", oneIf(len(n.certificateWarnings()) > 0))
+	s.gauge("certificate_bad", "1 if the door's certificate is out of date, does not name the host of --url, or cannot be had from its authority.", oneIf(len(n.certificateWarnings()) > 0))
+	s.relay(n.relay)
 	s.revocations(n.describeRevocations())
 	s.gauge("revocation_store_bad", "1 if the node has not learnt who is revoked through the admin API, or cannot keep that on disk.", oneIf(len(n.revocationWarnings()) > 0))
 	if n.sendsWebhooks() {

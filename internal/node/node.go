@@ -4,6 +4,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -30,6 +31,7 @@ import (
 	"spillway.example/spillway/internal/control/seals"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/turnrelay"
 	"spillway.example/spillway/internal/ops/gateways"
 	"spillway.example/spillway/internal/ops/hostcheck"
 	"spillway.example/spillway/internal/ops/orders"
@@ -61,6 +63,8 @@ type Node struct {
 	messages    *messages.Service
 	inherited   inheritedSignOffs
 	savedOrders *replica.Set[orders.Order]
+	tls         *tls.Config      // the door's; nil without HTTPS
+	relay       *turnrelay.Relay // nil unless the door has one
 	webhooks    *webhook.Service // nil unless it is an origin
 	feeds       gateways.Board
 	door        *frontdoor.Door
@@ -127,7 +131,7 @@ func (m Machine) Start(config Config, ring *secret.Ring, log *slog.Logger) (*Nod
 	n.joins = admission.NewQueue(m.Host, n.mediaIsLate)
 	n.drain.done = make(chan struct{})
 	for _, step := range []func() error{
-		n.listen, n.lockState, n.openTokenKeys, n.askCard, n.openRings, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.readOrders, n.acceptSignOffs, n.startRoles, n.listenToGateways, n.openWebhooks,
+		n.listen, n.lockState, n.openHTTPS, n.openTokenKeys, n.askCard, n.openRings, n.join, n.prepareVoting, n.openRevocations, n.startCounting, n.readOrders, n.acceptSignOffs, n.startRoles, n.listenToGateways, n.openWebhooks,
 		n.shareLoads, n.watchRoom, n.keepTethers, n.watchRivals, n.startMessages,
 		n.checkHost, n.serve, n.startVoting, n.followRevocations, n.startCollecting, n.sendWebhooks,
 	} {
@@ -223,7 +227,7 @@ func (n *Node) serve() error {
 		n.edge.TellViewers(n.bulletins)
 	}
 	n.door = frontdoor.New(frontdoor.Config{
-		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Proxied: p.URL != "", Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers,
+		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Proxied: p.URL != "", Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers, Relays: n.relay != nil,
 		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Homes: n.homes.sample, Unaccounted: n.unaccounted, FedAt: n.loads().FedAt, Draining: n.drain.begun.Load, Log: n.log,
 		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Cores: n.machine.Host.Cores(), Packager: n.hlsHandler(), Messages: n.messages, Reports: &n.register, Feeds: &n.feeds,
 		Refused: func(broadcast string, reason signal.Reason) { n.register.Refuse(mono.Now(), broadcast, reason) },

@@ -47,7 +47,7 @@ func (n *Node) report() status.Node {
 	report.Warnings = append(report.Warnings, n.votingWarnings()...)
 	report.Warnings = append(report.Warnings, n.recordingWarnings()...)
 	report.Warnings = append(report.Warnings, slices.Concat(n.sessionLog.warnings(), n.revocationWarnings(), n.webhookWarnings(), n.messageWarnings())...)
-	report.Warnings = slices.Concat(report.Warnings, n.certificateWarnings(), n.hlsAddressWarnings(), n.usageWarnings())
+	report.Warnings = slices.Concat(report.Warnings, n.certificateWarnings(), n.relayWarnings(), n.hlsAddressWarnings(), n.usageWarnings())
 	report.Revocations = n.describeRevocations()
 	report.StrandedByRestart = (!n.plan.NoDoor || n.fleet.Voters().Self() >= 0) && n.revocations.StrandedByRestart()
 	for _, file := range n.files {

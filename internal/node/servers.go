@@ -31,14 +31,9 @@ func (n *Node) serveDoor() {
 	server := n.newServer(n.door)
 	server.WriteTimeout = 2 * readWithin
 	listener := intake.Guard(server, n.listeners.http, intake.Pace{
-		Turn: n.joins.Connection, Secure: n.plan.certificate != nil, Regulars: n.door.MostHLSRequests(), Exchanged: n.makeWay, Closed: n.yieldToGoodbye,
+		Turn: n.joins.Connection, Secure: n.tls != nil, Regulars: n.door.MostHLSRequests(), Exchanged: n.makeWay, Closed: n.yieldToGoodbye,
 	})
-	serve := func() error { return server.Serve(listener) }
-	if n.plan.certificate != nil {
-		server.TLSConfig = n.plan.certificate.TLSConfig()
-		serve = func() error { return server.ServeTLS(listener, "", "") }
-	}
-	n.run(serve, func(ctx context.Context) {
+	n.run(n.doorService(server, listener), func(ctx context.Context) {
 		if server.Shutdown(ctx) != nil {
 			server.Close()
 		}

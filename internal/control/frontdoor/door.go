@@ -37,6 +37,7 @@ type Config struct {
 	Tokens          token.Verifier
 	Public          bool // watching needs no token
 	ICEServers      []ICEServer
+	Relays          bool // the door's TLS port has a TURN server
 	Calls           *rpc.Endpoint
 	Members         func() *fleet.View
 	Parted          func() []fleet.Member                      // the absent that may be on the other side of a cut

@@ -165,10 +165,14 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	if ticket.Client = token.ClientID(reply.Grant.Fingerprint); caller.played {
 		ticket.Played = caller.ticket.Played // it may fail here, and a false claim must not be made good by moving
 	}
+	ticket.Relayed = d.needsRelay(r, caller, query)
 	next, err := d.config.Tokens.SignTicket(ticket, left, time.Now())
 	if err != nil {
 		d.abandon(edge, reply.Grant.Session)
 		return err
+	}
+	if ticket.Relayed {
+		d.linkRelay(w.Header(), r, reply.Grant.Answer)
 	}
 	w.Header().Set("Spillway-Edge", edge)
 	w.Header().Set("Spillway-Ticket", next)

@@ -37,7 +37,7 @@ type Pace struct {
 func Guard(server *http.Server, listener net.Listener, pace Pace) net.Listener {
 	server.Handler = &handler{next: server.Handler, memory: newLedger(requestMemory)}
 	server.ConnContext = func(ctx context.Context, accepted net.Conn) context.Context {
-		if secure, ok := accepted.(*tls.Conn); ok {
+		if secure, ok := accepted.(interface{ NetConn() net.Conn }); ok {
 			accepted = secure.NetConn()
 			accepted.(*conn).secure.Store(true)
 		}

@@ -46,11 +46,12 @@ const (
 	Sessions
 	Webhooks
 	SharedLists
+	Relays
 	naming
 	purposes
 )
 
-var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "watch-tokens", "sessions", "webhooks", "shared-lists", "naming"}
+var labels = [purposes]string{"tokens", "tickets", "gossip", "links", "calls", "calibration", "segments", "watch-tokens", "sessions", "webhooks", "shared-lists", "relays", "naming"}
 
 // derived is the keys of one secret.
 type derived [purposes][32]byte

@@ -32,11 +32,12 @@ type Ticket struct {
 	Backups   string        `json:"backups,omitempty"` // the edges to which the session may migrate, with commas
 	Before    string        `json:"before,omitempty"`  // the edges that the viewer has left after brief stays in a row, oldest first, with commas
 	Holder    signal.Holder `json:"for,omitzero"`
-	Played    Stay          `json:"played,omitzero"`                     // the session that makes a mover of the viewer, if it says that it has played
-	Client    string        `json:"client,omitempty"`                    // that client's DTLS certificate, as ClientID gives it
-	Home      string        `json:"home,omitempty"`                      // the zone to which the viewer is to return
-	Abroad    string        `json:"abroad,omitempty"`                    // the zone from which this session has brought it back
-	Screen    int64         `json:"screen,omitempty" codec:",omitempty"` // as in signal.Terms
+	Played    Stay          `json:"played,omitzero"`                      // the session that makes a mover of the viewer, if it says that it has played
+	Client    string        `json:"client,omitempty"`                     // that client's DTLS certificate, as ClientID gives it
+	Home      string        `json:"home,omitempty"`                       // the zone to which the viewer is to return
+	Abroad    string        `json:"abroad,omitempty"`                     // the zone from which this session has brought it back
+	Screen    int64         `json:"screen,omitempty" codec:",omitempty"`  // as in signal.Terms
+	Relayed   bool          `json:"relayed,omitempty" codec:",omitempty"` // the viewer has been told of its door's TURN server
 
 	justTried bool // it was read within retryAfter of its issue
 	brief     bool // it was read within briefStay of its issue
@@ -70,6 +71,9 @@ func (t Ticket) MigratedTo(edge string) Ticket {
 
 // MayRetry reports whether the viewer may again try the edges that it has failed to reach.
 func (t Ticket) MayRetry() bool { return !t.justTried }
+
+// Brief reports whether the viewer got the ticket only some seconds ago.
+func (t Ticket) Brief() bool { return t.brief }
 
 // FailedAtHome reports whether the viewer was brought back to its zone only a moment ago.
 func (t Ticket) FailedAtHome() bool { return t.Abroad != "" && t.justTried }

@@ -1,0 +1,29 @@
+package frontdoor
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"spillway.example/spillway/internal/control/turnrelay"
+)
+
+// needsRelay reports whether a viewer is to be told of the door's own TURN server. A browser connects to every one that it is told of,
+// which would double a door's handshakes. So only one whose last session has come to nothing is told, and from then on.
+func (d *Door) needsRelay(r *http.Request, c caller, query url.Values) bool {
+	failed := strings.HasPrefix(r.UserAgent(), "Mozilla/") && (c.stumbled || c.left().Brief())
+	return d.config.Relays && r.TLS != nil && (failed || c.ticket.Relayed || query.Get("relay") == "1")
+}
+
+// linkRelay names the address at which the client has just reached this door.
+func (d *Door) linkRelay(header http.Header, r *http.Request, answer string) {
+	if user, password, ok := turnrelay.Pass(d.config.Tokens.Ring, answer, time.Now()); ok {
+		door := url.URL{Host: r.Host}
+		address := net.JoinHostPort(door.Hostname(), cmp.Or(door.Port(), "443"))
+		header.Add("Link", fmt.Sprintf(`<turns:%s?transport=tcp>; rel="ice-server"; username=%q; credential=%q; credential-type="password"`, address, user, password))
+	}
+}
