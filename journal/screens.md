@@ -20,3 +20,5 @@ Owners are chosen by rendezvous among the edges that answer, so a dead owner's a
 **Not coming back.** The edge that ends a screen remembers it for an hour. A door asks a returning screen's last edges while it finds a seat, and waits 200 ms at most for a silent one, as it does to check that a mover has played. If they are gone, the owner ends it again.
 
 **A wrong guess.** With rounds of 750 ms and a fixed 250 ms between two judgements of an account, 4 of 20 seeds of `screens-in-a-split` ended a screen 0.07 to 0.26 s late. With rounds of 500 ms, and a pause that grows with the account, both schedules pass 200 seeds.
+
+**An owner's work.** With its share of 400,000 viewers, which is 12,500, a round takes it 2 ms if each account has one screen, 7 ms with three, and 23 ms if all are one account's (`BenchmarkRound`, Xeon family 6 model 207, without the calls). The edges' side was not timed.

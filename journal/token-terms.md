@@ -30,3 +30,5 @@ A door checks a token alone. If one of 0.7.1 accepts it, no newer node is asked,
 A cache shares a rendition's playlist among all tokens that pass `access`, and a door cannot know which of `video0` to `video2` is the largest. So the index puts `max_layer=` in the addresses, the packager refuses a higher rendition at such an address whoever asks, and `access` passes a limited token only with that parameter. A cache with the old rules refuses such tokens.
 
 **A wrong guess.** I took a refused late line for harmless. The Go client had already dropped its other streams by then, and played nothing. It now knows the token's list from the answer, and refuses the wish itself.
+
+**Another.** `max%5Flayer=1&max_layer=0` got the top layer out of Varnish, which had the second value checked and the first served. The parameter may now be given only once.

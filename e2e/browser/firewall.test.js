@@ -93,7 +93,7 @@ if (process.env.BEHIND_FIREWALL) {
     const edges = [1, 2].map((i) => node(`edge-${i}`, `127.0.0.${i + 2}`, ['--role=edge', '--no-door', `--media=${MEDIA}:${5004 + i}`]));
     await until('the door', () => spawnSync('curl', ['-fsk', `https://${DOOR}/readyz`]).status === 0);
     serve(t, [built('spillway-lab'), 'send', 'http://127.0.0.1:8080', '--broadcast=cup', `--sender=${JSON.stringify({ stream: 'game', layers: LAYERS, audio: '32kbit' })}`], { SPILLWAY_TOKEN: sign('publish') });
-    const page = await openPage(t, 'about:blank', ['--ignore-certificate-errors', `--host-resolver-rules=MAP door.example ${DOOR}`]);
+    const page = await openPage(t, 'about:blank', ['--ignore-certificate-errors', `--host-resolver-rules=MAP * ${DOOR}`]); // WebRTC spells the name with a final dot
     await trackConnections(page);
     const began = Date.now();
     await page.goto(`https://door.example/watch/cup?streams=game#token=${sign('watch')}`);

@@ -47,3 +47,28 @@ test('a viewer whose token has expired finds new streams, and one of them takes 
   await page.evaluate('player.viewer.session.close()'); // only a page without a session asks a door
   await says(page, 'This link has expired');
 });
+
+test('a token sells two streams on a low layer, on one screen, until a time', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 2 });
+  await cluster.send([{ stream: 'game' }, { stream: 'bench' }]);
+  const limits = ['--holder=ann', '--screens=1', '--streams=game,cam1', '--max-layer=1'];
+  const link = `${cluster.door}/watch/cup#token=${cluster.sign(...limits)}`;
+  const first = await openPage(t, link);
+  await plays(first, 'game', 180);
+  await cluster.send([{ stream: 'cam1' }]);
+  await plays(first, 'cam1');
+  assert.equal(await first.locator('video[data-stream="bench"]').count(), 0);
+
+  const second = await openPage(t, link);
+  await says(first, 'This account is now watching on another screen');
+  await first.goto(`${cluster.door}/watch/cup#token=${cluster.sign(...limits)}`); // a site that renews its tokens does not bring it back
+  await sleep(3000);
+  await says(first, 'This account is now watching on another screen');
+  await plays(second, 'cam1', 180);
+
+  await second.goto(`${cluster.door}/watch/cup#token=${cluster.sign('--holder=ann', '--screens=1')}`);
+  await plays(second, 'cam1', 270);
+  await plays(second, 'bench');
+  await second.goto(`${cluster.door}/watch/cup#token=${cluster.sign('--holder=ann', `--until=${new Date(Date.now() + 5000).toISOString()}`)}`);
+  await says(second, 'The time for this link is over');
+});

@@ -28,6 +28,8 @@ import (
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/internal/packager/hlstest"
+	"spillway.example/spillway/lab/link"
+	"spillway.example/spillway/lab/senders"
 )
 
 var (
@@ -310,4 +312,28 @@ func TestTheCacheTakesABearerTokenAndServesReplaysWithoutAnOrigin(t *testing.T) 
 	}
 	time.Sleep(time.Second) // for the cache's probes
 	testkit.Eventually(t, patience, "the replay is served", func() bool { return statusOf("recorded-video0.m3u8?new", fleet.ViewToken) == http.StatusOK })
+}
+
+func TestTheCacheGivesNoTokenALayerAboveItsOwn(t *testing.T) {
+	t.Parallel()
+	fleet := startFleet(t, launch.Config{Packagers: 2})
+	sender := testkit.Must(senders.Start(t.Context(), senders.Options{Doors: []string{fleet.Nodes[0].HTTP}, Broadcast: "cup", Token: fleet.PublishToken, Wait: true},
+		senders.Config{Stream: "game", Layers: []senders.Layer{{Rate: 60 * link.Kbit, Height: 90}, {Rate: 150 * link.Kbit, Height: 180}}}))
+	defer sender.Close()
+	base := "http://" + startVarnish(t, fleet) + streamPath
+	low := testkit.Must(token.SignWithin(testkit.Must(secret.Load(fleet.SecretFile)), "", token.Scope{Action: token.Watch, Broadcast: "cup"}, token.Limits{MaxLayer: new(0.0)}, time.Now().Add(time.Hour)))
+	address := func(shown, playlist string) string {
+		_, index := get(base + "index.m3u8?token=" + shown)
+		return base + hlstest.Address(string(index), playlist) + "&token="
+	}
+	own, top := address(low, "video0.m3u8"), address(fleet.ViewToken, "video1.m3u8")
+	for _, url := range []string{own + low, top + fleet.ViewToken} {
+		testkit.Eventually(t, patience, url+" is served", func() bool { status, _ := get(url); return status == http.StatusOK })
+	}
+	for _, query := range []string{"", "&max_layer=0", "&max_layer=1", "&max%5Flayer=1&max_layer=0", "&max_layer=0&max_layer=1"} {
+		get(top + fleet.ViewToken + query) // so that the cache has whatever a friend's token can put there
+		if status, _ := get(top + low + query); status == http.StatusOK {
+			t.Errorf("the top layer is served with %q", query)
+		}
+	}
 }

@@ -105,8 +105,8 @@ func (d *Door) readPlaylistRequest(r *http.Request) (request PlaylistRequest, er
 func (p *PlaylistRequest) limitLayers() error {
 	if p.Query.Has(MaxLayerParameter) {
 		highest, err := strconv.ParseUint(p.Query.Get(MaxLayerParameter), 10, 8)
-		if p.Layers = int(highest) + 1; err != nil {
-			return signal.Refuse(signal.BadRequest, "%s= must be a layer's number, from 0", MaxLayerParameter)
+		if p.Layers = int(highest) + 1; err != nil || len(p.Query[MaxLayerParameter]) > 1 { // a cache might have had the other one checked
+			return signal.Refuse(signal.BadRequest, "%s= must be given once, as a layer's number from 0", MaxLayerParameter)
 		}
 	}
 	if allowed := p.Scope.Terms.Layers; allowed > 0 && (p.Layers == 0 || p.Layers > allowed) {

@@ -145,7 +145,10 @@ func TestAPassNamesEachUDPAddressOfIPv4Once(t *testing.T) {
 }
 
 func (d door) get(client *http.Transport) string {
-	response := testkit.Must(client.RoundTrip(testkit.Must(http.NewRequestWithContext(d.Context(), http.MethodGet, "https://"+d.address, nil))))
+	response, err := client.RoundTrip(testkit.Must(http.NewRequestWithContext(d.Context(), http.MethodGet, "https://"+d.address, nil)))
+	if err != nil {
+		d.Fatal(err)
+	}
 	defer response.Body.Close()
 	return string(testkit.Must(io.ReadAll(response.Body)))
 }
