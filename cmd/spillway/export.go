@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -30,6 +31,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	if cmp.Or(signal.CheckName("broadcast", broadcast), signal.CheckName("stream", stream)) != nil {
 		return fmt.Errorf("%q is not BROADCAST/STREAM", c.Stream)
 	}
+	debug.SetGCPercent(300) // it keeps few segments and leaves all as garbage, so collections would take a third of its time
 	whole, err := c.read(ctx, media.StreamID{Broadcast: broadcast, Stream: stream})
 	if err != nil {
 		return err

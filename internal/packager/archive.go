@@ -38,10 +38,11 @@ type archive struct {
 	failures rate.Sometimes
 	waiting  chan struct{}
 	reads    singleflight.Group
+	replays  *replays
 }
 
 func newArchive(log *slog.Logger) *archive {
-	return &archive{log: log, failures: rate.Sometimes{Interval: 10 * time.Second}, waiting: make(chan struct{}, maxDiskRequests)}
+	return &archive{log: log, failures: rate.Sometimes{Interval: 10 * time.Second}, waiting: make(chan struct{}, maxDiskRequests), replays: newReplays()}
 }
 
 // fromDisk runs a read, or shares the result of one with the same key that is under way. It gives up on a disk that hangs.
@@ -161,12 +162,20 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 			return nil, err
 		}
 	}
-	// Listing a recording of days takes the processor a while, so the viewers who ask meanwhile share the result.
-	key := fmt.Sprintf("%p %v %v %s", c.whole, c.ended, rendition, keep(request.Query, "from", "to", stills, signingKey).Encode())
+	delta := request.Query.Has(hls.SkipParameter)
+	key := fmt.Sprintf("%v %v %v %v %s %s", request.Stream, rendition, c.ended, delta, nameOfKey(p.keys.named(request.Query.Get(signingKey))), keep(request.Query, "from", "to", stills).Encode())
+	if text := p.archive.replays.get(key, c.whole); text != nil {
+		return text, nil
+	}
 	if request.Query.Get(stills) == "0" {
 		c.Recording = c.WithoutStills()
 	}
-	return fromDisk(p.archive, key, func() ([]byte, error) {
-		return c.Playlist(rendition, c.ended, p.config.RecordFor > 0).Text(p.addresses(request)), nil
+	// Listing a recording of days takes the processor a while, so the viewers who ask meanwhile share the result.
+	return fromDisk(p.archive, fmt.Sprintf("%p %s", c.whole, key), func() ([]byte, error) {
+		playlist := c.Playlist(rendition, c.ended, p.config.RecordFor > 0)
+		playlist.OfferDeltas(delta)
+		text := playlist.Text(p.addresses(request))
+		p.archive.replays.put(key, c.whole, text)
+		return text, nil
 	})
 }

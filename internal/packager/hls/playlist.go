@@ -21,6 +21,8 @@ type Playlist struct {
 	Ended   bool
 
 	live, slides    bool
+	offersDeltas    bool
+	skipped         int    // entries that a delta update leaves out
 	number, ordinal int64  // of the first entry
 	hint            string // the name of the next part
 	reports         []report
@@ -108,6 +110,8 @@ func (p Playlist) Text(address func(name string) string) []byte {
 	head := "#EXT-X-VERSION:6"
 	if p.definesToken {
 		head = "#EXT-X-VERSION:11\n#EXT-X-DEFINE:QUERYPARAM=\"token\""
+	} else if p.skipped > 0 {
+		head = "#EXT-X-VERSION:9"
 	}
 	text := fmt.Appendf(nil, "#EXTM3U\n%s\n#EXT-X-TARGETDURATION:%d\n", head, targetDuration/media.Second)
 	if p.live {
@@ -118,8 +122,9 @@ func (p Playlist) Text(address func(name string) string) []byte {
 	} else {
 		text = append(text, "#EXT-X-PLAYLIST-TYPE:EVENT\n#EXT-X-MEDIA-SEQUENCE:0\n"...)
 	}
+	text = p.appendDeltaTags(text)
 	init := ""
-	for _, entry := range p.Entries {
+	for _, entry := range p.Entries[p.skipped:] {
 		if text = entry.Append(text, init, address); entry.Init != "" {
 			init = entry.Init
 		}

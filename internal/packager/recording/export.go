@@ -39,13 +39,20 @@ func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Renditi
 	if _, err := out.Write(header); err != nil {
 		return err
 	}
-	for i, s := range segments {
+	rewritten := func(i int) ([]byte, error) {
+		s := segments[i]
 		data, err := r.readSegment(tracks[s.track], s.stored)
-		if err := cmp.Or(ctx.Err(), err); err != nil {
-			return err
+		if err != nil {
+			return nil, err
 		}
 		if data, err = tracks[s.track].Rewrite(data, s.track+1, uint32(i+1), s.at); err != nil {
-			return fmt.Errorf("%s is damaged: %w", r.path(s.name), err)
+			return nil, fmt.Errorf("%s is damaged: %w", r.path(s.name), err)
+		}
+		return data, nil
+	}
+	for data, err := range ahead(len(segments), rewritten) {
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return err
 		}
 		if _, err := out.Write(data); err != nil {
 			return err
