@@ -65,11 +65,15 @@ func Claim() (*Queue, error) {
 	return nil, errors.New("this build sends only to the lab's stand-in, which has no queue left")
 }
 
+// mapQueue puts the frames on huge pages, as a real ring's are. Those need an address that is aligned.
 func mapQueue(fd int) (*Queue, error) {
-	memory, err := unix.Mmap(fd, 0, int(unsafe.Sizeof(Queue{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE)
+	const hugePage, size = 2 << 20, unsafe.Sizeof(Queue{})
+	room, err := unix.Mmap(-1, 0, int(size+hugePage), unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
 	if err != nil {
 		return nil, err
 	}
-	_ = unix.Madvise(memory, unix.MADV_COLLAPSE) // a real ring's frames lie on huge pages too, if there are any
-	return (*Queue)(unsafe.Pointer(&memory[0])), nil
+	room = room[-uintptr(unsafe.Pointer(&room[0]))%hugePage:][:size]
+	memory, err := unix.MmapPtr(fd, 0, unsafe.Pointer(&room[0]), size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_POPULATE|unix.MAP_FIXED)
+	_ = unix.Madvise(room, unix.MADV_COLLAPSE) // small pages work too
+	return (*Queue)(memory), err
 }
