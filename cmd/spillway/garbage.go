@@ -22,10 +22,10 @@ const (
 	// Newcomers are not worth more memory than a full edge takes, since they can be refused. Their
 	// garbage may lie where the viewers of the empty seats will, each of which holds about viewerHeap.
 	viewerHeap = 24 << 10
-	// On a nearly full core, each collection makes frames late, and so does the first touch of a page. A neighbour's death can fill
-	// shards that are busier than busyShards. So until busyLasts later their heap may grow to busyHeap, and is backed in advance.
+	// On a nearly full core, each collection makes frames late, and so does the first touch of a page. A crowd and a neighbour's death
+	// can fill shards that are busier than busyShards. So until busyLasts later their heap may grow to busyHeap, and is backed in advance.
 	// A heap of over smallHeap grows further anyway, so large edges take no more memory for this (journal/rare-collections.md).
-	busyShards, busyLasts, busyHeap = 0.4, time.Minute, 224 << 20
+	busyShards, busyLasts, busyHeap = 0.25, time.Minute, 224 << 20
 	smallHeap                       = busyHeap * 100 / (100 + garbagePercent)
 	// The heap of a node with many streams may grow by streamsGarbage.
 	streamsGarbage = 48 << 20

@@ -68,7 +68,7 @@ func TestOnlyAnAudienceThatCanBringARushEarnsAReserve(t *testing.T) {
 		viewers, cores int
 		want           bool
 	}{
-		{0.6, 600, 1, true}, {0.6, 200, 1, true}, {0.6, 3000, 32, true}, {0.3, 600, 1, false},
+		{0.6, 600, 1, true}, {0.6, 200, 1, true}, {0.6, 3000, 32, true}, {0.3, 600, 1, true}, {0.2, 600, 1, false},
 		{1, 0, 1, false}, {1, 100, 1, false}, {1, 600, 8, false}, // flooded, or short of its cores
 	} {
 		if got := needsReserve(c.busy, c.viewers, c.cores); got != c.want {
