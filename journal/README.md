@@ -134,6 +134,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [What each feature costs, against 0.6.0](feature-costs.md)
 - [What is left to save on an edge](edge-cost.md)
 - [A busy edge collects its heap a third as often](rare-collections.md)
+- [An edge uses its frames' memory again](reused-frames.md)
 
 ## Access and operating
 

@@ -40,7 +40,7 @@ It costs an edge of one core about 110 MB. [An earlier trial](warm-heap.md#memor
 
 In those runs an edge backed only its present goal in advance, so it had to back about 40 MB more during the surge. It now backs the goal that a quarter more viewers would give it. That was not measured by itself.
 
-**Not built:** reusing the frames' memory, which would halve the garbage. Any mistake in a frame's lifetime would be a wrong picture.
+The frames' memory was [later used again](reused-frames.md).
 
 ## Two runs on one machine are not two lone runs
 
