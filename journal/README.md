@@ -132,6 +132,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Relays and origins on many cores](relays-on-many-cores.md)
 - [What a relay can receive](relay-intake.md)
 - [What each feature costs, against 0.6.0](feature-costs.md)
+- [Timing what had never been tuned](untuned-paths.md)
 - [What is left to save on an edge](edge-cost.md)
 - [A busy edge collects its heap a third as often](rare-collections.md)
 - [An edge uses its frames' memory again](reused-frames.md)

@@ -2,6 +2,7 @@ package xdp
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -234,12 +235,12 @@ func TestACardIsGivenBackAsItWasAndCanBeTakenAgainAtOnce(t *testing.T) {
 
 func TestWhatIsMissingIsNamed(t *testing.T) {
 	t.Parallel()
-	// Root of a user namespace may load no program.
+	// Root of a user namespace may load no program, and lock little memory.
 	if !testkit.OwnNetwork(t, devices+"\nip link add name bridge type bridge; ip link set other master bridge") {
 		return
 	}
-	for device, want := range map[string]string{"eth9": `no such network device, only ["lo"`, "lo": "not an Ethernet device", "other": "bridge", "card": "CAP_BPF"} {
-		if _, err := Open(device, 1); err == nil || !strings.Contains(err.Error(), want) && !strings.Contains(err.Error(), unix.ENOSYS.Error()) {
+	for device, want := range map[string]string{"eth9": `no such network device, only ["lo"`, "lo": "not an Ethernet device", "other": "bridge", "card": "the node needs the capabilit"} {
+		if _, err := Open(device, 1); err == nil || !strings.Contains(err.Error(), want) && !errors.Is(err, unix.ENOSYS) && !errors.Is(err, unix.EAFNOSUPPORT) {
 			t.Errorf("%s: %v", device, err)
 		}
 	}

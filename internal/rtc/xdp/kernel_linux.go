@@ -32,32 +32,35 @@ func (c *Card) openRings(device *netlink.LinkAttrs, shards int) (rings []*Ring, 
 			err = fmt.Errorf("the node needs the capabilities CAP_NET_RAW, CAP_NET_ADMIN, CAP_BPF and CAP_IPC_LOCK: %w", err)
 		}
 	}()
-	if err := c.attachProgram(device); err != nil {
-		return nil, err
-	}
 	queues, buffers, err := queuesOf(device.Name)
 	if err != nil {
 		return nil, err
 	}
-	var sockets []*socket
-	for shard := range shards {
+	sockets := make([]*socket, shards)
+	for shard := range sockets {
 		s, err := c.openSocket()
 		if err != nil {
 			return nil, err
 		}
+		if sockets[shard] = s; shard >= queues {
+			s.pool = sockets[shard%queues].pool
+		} else if s.pool, err = c.newPool(s, buffers); err != nil {
+			return nil, err
+		}
+	}
+	// What follows may restart the interface, which a node that lacks a privilege must not do at each of its starts.
+	if err := c.attachProgram(device); err != nil {
+		return nil, err
+	}
+	for shard, s := range sockets {
 		address := &unix.SockaddrXDP{Ifindex: uint32(device.Index), QueueID: uint32(shard % queues), Flags: unix.XDP_USE_NEED_WAKEUP}
-		if shard < queues {
-			if s.pool, err = c.newPool(s, buffers); err != nil {
-				return nil, err
-			}
-		} else {
-			first := sockets[shard%queues]
-			s.pool, address.Flags, address.SharedUmemFD = first.pool, unix.XDP_SHARED_UMEM, uint32(first.fd)
+		if shard >= queues {
+			address.Flags, address.SharedUmemFD = unix.XDP_SHARED_UMEM, uint32(sockets[shard%queues].fd)
 		}
 		if err := s.bind(address); err != nil {
 			return nil, err
 		}
-		sockets, rings = append(sockets, s), append(rings, &Ring{driver: s, pool: s.pool, tx: s.tx})
+		rings = append(rings, &Ring{driver: s, pool: s.pool, tx: s.tx})
 	}
 	options, err := unix.GetsockoptInt(sockets[0].fd, unix.SOL_XDP, unix.XDP_OPTIONS)
 	c.zeroCopy = options&unix.XDP_OPTIONS_ZEROCOPY != 0

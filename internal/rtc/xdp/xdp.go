@@ -25,7 +25,7 @@ func (c *Card) Advice() []string {
 	if c.zeroCopy {
 		return nil
 	}
-	return []string{"the driver of " + c.name + " has no zero-copy, so --xdp saves nothing and may cost over twice the processor time: leave it out"}
+	return []string{"the driver of " + c.name + " has no zero-copy, or none with its present settings, so --xdp saves nothing and may cost over twice the processor time: leave it out"}
 }
 
 // Stats adds up the counters of the rings.
