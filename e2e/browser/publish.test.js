@@ -30,6 +30,28 @@ test('the publish page previews a chosen device, takes a corrected link and surv
   assert.equal(offers, 1);
 });
 
+test('a camera that is turned while it sends is shown upright', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const studio = await openPage(t, 'about:blank');
+  await studio.addInitScript(`navigator.mediaDevices.getUserMedia = async () => {
+    const track = new MediaStreamTrackGenerator({ kind: 'video' });
+    const writer = track.writable.getWriter();
+    let shade = 0;
+    setInterval(() => writer.write(new VideoFrame(new Uint8Array(320 * 270).fill(shade++ & 255),
+      { format: 'I420', codedWidth: 320, codedHeight: 180, timestamp: performance.now() * 1000, rotation: window.rotation ?? 0 })), 50);
+    await new Promise((resolve) => setTimeout(resolve, 200));
+    return new MediaStream([track]);
+  }`);
+  await studio.goto(`${cluster.door}/publish/cup/cam1#token=${cluster.publishToken}`);
+  await goLive(studio).click();
+  await studio.getByText('Live on').waitFor();
+  const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
+  for (const [rotation, height] of [[0, 180], [90, 320], [0, 180]]) {
+    await studio.evaluate(`window.rotation = ${rotation}`);
+    await plays(page, 'cam1', height);
+  }
+});
+
 test('a publish page that is replaced stops, and one with a priority stands by and takes over', async (t) => {
   const cluster = await Cluster.start(t);
   const address = `${cluster.door}/publish/cup/cam1#token=${cluster.publishToken}`;

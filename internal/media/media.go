@@ -115,6 +115,8 @@ type Frame struct {
 	Width, Height uint16
 	// Layers, on video keyframes, is how many layers the sender offered in this codec. Zero means that it is not known.
 	Layers uint8
+	// Turns is by how many right angles the picture is to be turned clockwise.
+	Turns uint8
 	// Alone marks the audio frames of a publication that has had no video. They have Layers if its sender offered some.
 	Alone bool
 	// Deaf marks the video frames of a sender that takes no keyframe requests, or ignores them.

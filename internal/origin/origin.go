@@ -76,6 +76,7 @@ func (o *Origin) Publish(request signal.PublishRequest) (signal.Grant, error) {
 	if err != nil {
 		return signal.Grant{}, err
 	}
+	offered.MayTurn = request.MayTurn
 	done, err := o.awaitTurn()
 	if err != nil {
 		return signal.Grant{}, err

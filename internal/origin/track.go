@@ -48,7 +48,8 @@ type upTrack struct {
 	began mono.Time // of its first packet; zero before
 	heard mono.Time // of its latest
 
-	echo echo
+	echo        echo
+	orientation orientation
 
 	withheld bool // a stale frame has been dropped since its latest keyframe
 
@@ -240,6 +241,7 @@ func (t *upTrack) discard(now mono.Time) {
 func (t *upTrack) pass(now mono.Time, c candidate) {
 	frame := c.frame
 	frame.Track, frame.Codecs, t.yield.frame, t.yield.refused = t.slot, t.codecs, now, false
+	frame.Turns = t.orientation.of(c.timestamp)
 	key := frame.Key && t.slot != media.Audio
 	if key {
 		t.width, t.height, t.keyframeSize = frame.Width, frame.Height, frame.Size()

@@ -27,6 +27,7 @@ type Chunk struct {
 	Codecs        media.Codecs
 	Width, Height uint16
 	Layers        uint8
+	Turns         uint8
 	Skew, Slip    media.Position
 	Payload       []byte // points into the encoded message
 
@@ -52,8 +53,15 @@ func (k *Chunk) code(c *framing.Coder) {
 	framing.Number(c, &k.Publication)
 	framing.Number(c, &k.Seq)
 	place, extended := placeOf(k), k.Codecs != 0 || k.Reach != 0
+	quarter, half := k.Turns&1 != 0, k.Turns&2 != 0
 	c.Flags(&place.first, &k.Last, &k.Key, &k.Preamble, &k.Alone, &k.Deaf, &k.Disposable,
-		&place.hiddenFirst, &place.hidden[0], &place.hidden[1], &place.hidden[2], &k.Middle, &extended)
+		&place.hiddenFirst, &place.hidden[0], &place.hidden[1], &place.hidden[2], &k.Middle, &extended, &quarter, &half)
+	if quarter {
+		k.Turns |= 1
+	}
+	if half {
+		k.Turns |= 2
+	}
 	if framing.Number(c, &place.track); c.Reading() {
 		c.Require(place.apply(k))
 	}
@@ -110,7 +118,7 @@ func Cut(publication PublicationID, first repair.Seq, frame *media.Frame) []Chun
 		*k = Chunk{
 			Publication: publication, Seq: first + repair.Seq(i), First: i == 0, Last: i == len(chunks)-1,
 			Track: frame.Track, Codec: frame.Codec, Position: frame.Position, Key: frame.Key, Preamble: frame.Preamble, Disposable: frame.Disposable,
-			Middle: frame.Middle, Reach: frame.Reach, Codecs: frame.Codecs,
+			Middle: frame.Middle, Reach: frame.Reach, Codecs: frame.Codecs, Turns: frame.Turns,
 			Width: frame.Width, Height: frame.Height, Layers: frame.Layers, Skew: frame.Skew, Slip: frame.Slip, Alone: frame.Alone, Deaf: frame.Deaf, Payload: payload,
 		}
 		c := framing.Appending(append(make([]byte, 0, maxHeader+len(payload)), tagChunk))
@@ -130,7 +138,7 @@ func Cut(publication PublicationID, first repair.Seq, frame *media.Frame) []Chun
 func (k *Chunk) Frame() *media.Frame {
 	return &media.Frame{
 		Track: k.Track, Codec: k.Codec, Position: k.Position, Key: k.Key, Preamble: k.Preamble, Disposable: k.Disposable,
-		Middle: k.Middle, Reach: k.Reach, Codecs: k.Codecs,
+		Middle: k.Middle, Reach: k.Reach, Codecs: k.Codecs, Turns: k.Turns,
 		Width: k.Width, Height: k.Height, Layers: k.Layers, Skew: k.Skew, Slip: k.Slip, Alone: k.Alone, Deaf: k.Deaf,
 	}
 }

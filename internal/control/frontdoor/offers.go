@@ -71,7 +71,7 @@ func (d *Door) publish(w http.ResponseWriter, r *http.Request) error {
 	origin, reply, err := d.origins.Place(r.Context(), d.fleeing(fled, fleet.Origin, placement.Offer{
 		Prefer: d.known(r.URL.Query().Get("origin"), fleet.Origin), Came: came,
 		Ask: func(ctx context.Context, node string) (placement.Reply, error) {
-			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, From: d.senderAddress(r), Message: message, Label: label, ApartFrom: apartFrom, ExactMarkers: exact, Holder: holder, Offer: offer})
+			return publishCall.Call(ctx, d.config.Calls, node, signal.PublishRequest{Stream: id, Rank: rank, Past: past, Apart: apart, From: d.senderAddress(r), Message: message, Label: label, ApartFrom: apartFrom, ExactMarkers: exact, Holder: holder, Offer: offer, MayTurn: isChromium(r)})
 		},
 		Undo: d.abandon,
 	}))

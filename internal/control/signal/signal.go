@@ -35,6 +35,9 @@ type PublishRequest struct {
 	From string
 	// Message is the stream's latest timed message at any origin, for this sender's keyframes to carry too.
 	Message timed.Message
+	// MayTurn is set for Chromium, which drops the frames of a turned camera unless it may send them as they are.
+	// Other senders turn those themselves, which HLS and recordings need.
+	MayTurn bool `codec:",omitempty"`
 }
 
 // LongestOverlap is how long two sessions may share a seat. It allows for two of the longest groups that an edge carries.

@@ -31,7 +31,8 @@ func (l *DownTrack) delayOf(f *sentFrame) (_ playoutDelay, stated bool) {
 	case l.unbuffered != 0:
 		return playoutDelay{}, f.first == l.unbuffered || f.first == l.restated
 	}
-	return l.delay, (f.Key || f.first == l.restated) && l.delay.most != 0
+	// A turned keyframe may have no room for it.
+	return l.delay, (f.Key || f.first == l.restated || f.Turns != 0) && l.delay.most != 0
 }
 
 // Unbuffer has the repairs of the latest keyframe ask a browser to show frames as they come, and not by their timestamps.

@@ -19,6 +19,7 @@ type DownTrack struct {
 	// What was negotiated is copied here, since every packet needs it and a pointer away is a cache miss away.
 	types             [media.CodecLimit]payloadTypes // by codec
 	numberID, delayID uint8                          // header extensions; zero if not in use
+	turnID            uint8                          // likewise
 	// exact is set on a video track without RTX. Its repairs reuse their numbers,
 	// and with them their nonces, so each must equal the first sending byte for
 	// byte. Such a track carries nothing that varies: no padding, no transport numbers.
@@ -88,7 +89,7 @@ func newTrack(offered offer.Line) DownTrack {
 // NewVideoTrack returns a track that remembers what it has sent.
 func NewVideoTrack(offered offer.Line) DownTrack {
 	l := newTrack(offered)
-	l.history.historyRing, l.delayID = new(historyRing), offered.PlayoutDelay
+	l.history.historyRing, l.delayID, l.turnID = new(historyRing), offered.PlayoutDelay, offered.Orientation
 	if slices.ContainsFunc(offered.All(), func(f offer.Format) bool { return f.RTXPayloadType == 0 }) {
 		l.exact, l.unpadded, l.numberID = true, true, 0
 	}

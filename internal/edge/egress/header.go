@@ -16,6 +16,8 @@ const (
 	oneByteForm  = 0xbede
 	sequenceAt   = 2
 
+	// longestHeader is what media.MaxPayload leaves room for.
+	longestHeader = 28
 	// maxPadding is all that the last byte of a packet can count.
 	maxPadding = 255
 	// rtxPrefix is the original sequence number, at the start of a repair (RFC 4588).
@@ -60,8 +62,12 @@ func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
 		b[end], h.numberAt = l.numberID<<4|1, uint8(end+1)
 		end += 4
 	}
+	if f.Turns != 0 && l.turnID != 0 && end < longestHeader {
+		b[end], b[end+1] = l.turnID<<4, f.Turns
+		end += 4
+	}
 	// Two CSRCs leave no room for the playout delay within 1,200 bytes. That happens only in a move, and a browser keeps its last.
-	if delay, stated := l.delayOf(f); stated && size < fixedHeader+8 {
+	if delay, stated := l.delayOf(f); stated && size < fixedHeader+8 && end < longestHeader {
 		binary.BigEndian.PutUint32(b[end:], uint32(l.delayID<<4|2)<<24|uint32(delay.least)<<12|uint32(delay.most))
 		end += 4
 	}

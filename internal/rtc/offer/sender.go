@@ -19,6 +19,8 @@ type Sender struct {
 	// OtherVideo is the video line as it is with the offer's second codec, or nil. Both are answered,
 	// since Pion lists every codec that it knows, whatever its track holds. The packets tell which is sent.
 	OtherVideo *Input
+	// MayTurn has the answer take pictures that are to be shown turned. Otherwise the sender must turn them itself.
+	MayTurn bool
 
 	outline outline
 }
@@ -44,7 +46,7 @@ type Input struct {
 
 // Extensions holds header extension ids from 1 to 14, or zero for none.
 type Extensions struct {
-	MID, RID, RepairedRID, TransportCC uint8
+	MID, RID, RepairedRID, TransportCC, Orientation uint8
 }
 
 // ParseSender reads a WHIP offer: a video line, an audio line or both.
@@ -107,7 +109,7 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 	}
 	input := &Input{
 		Format:     result.formats[0],
-		Extensions: Extensions{MID: d.extension(s, sdp.MidURI, "recvonly"), TransportCC: transportCC},
+		Extensions: Extensions{MID: d.extension(s, sdp.MidURI, "recvonly"), TransportCC: transportCC, Orientation: d.extension(s, sdp.OrientationURI, "recvonly")},
 	}
 	_, input.ReducedSize = s.First("rtcp-rsize")
 	_, input.Heartbeat = s.First(sdp.Heartbeat)
@@ -164,6 +166,9 @@ func (sender *Sender) Answer(local transport.Local) string {
 		w.extension(input.Extensions.RID, sdp.RIDURI)
 		w.extension(input.Extensions.RepairedRID, sdp.RepairedRIDURI)
 		w.extension(input.Extensions.TransportCC, sdp.TransportCCURI)
+		if sender.MayTurn {
+			w.extension(input.Extensions.Orientation, sdp.OrientationURI)
+		}
 		w.layers(input)
 	})
 }

@@ -16,7 +16,7 @@ func TestSenderInputs(t *testing.T) {
 	chromium := func(codec media.Codec, pt uint8) Input {
 		return Input{
 			Format:     Format{Codec: codec, PayloadType: pt, RTXPayloadType: pt + 1, Feedback: all},
-			Extensions: Extensions{4, 10, 11, 3}, RIDs: []string{"l", "m", "h"}, ReducedSize: true,
+			Extensions: Extensions{4, 10, 11, 3, 13}, RIDs: []string{"l", "m", "h"}, ReducedSize: true,
 		}
 	}
 	tests := []struct {

@@ -38,6 +38,8 @@ type Line struct {
 	TransportCC, PlayoutDelay uint8
 	// Newer has the formats of the codecs that came after release 0.7.1. An edge of that release would crash on them in a session that it backs up.
 	Newer []Format
+	// Orientation is a header extension id too.
+	Orientation uint8
 }
 
 func newLine(formats []Format) (l Line) {
@@ -96,7 +98,7 @@ func ParseViewer(text string) (*Viewer, error) {
 		switch {
 		case !s.receives || len(formats) == 0:
 		case s.kind == video:
-			line.PlayoutDelay = d.extension(s, sdp.PlayoutDelayURI, "sendonly")
+			line.PlayoutDelay, line.Orientation = d.extension(s, sdp.PlayoutDelayURI, "sendonly"), d.extension(s, sdp.OrientationURI, "sendonly")
 			slots[i].line, v.Video = len(v.Video), append(v.Video, line)
 		default:
 			slots[i].line, v.Audio = len(v.Audio), append(v.Audio, line)
@@ -174,6 +176,7 @@ func (v *Viewer) Answer(local transport.Local, videos, audios []Source) string {
 		w.line("a=sendonly")
 		w.extension(lines[s.line].TransportCC, sdp.TransportCCURI)
 		w.extension(lines[s.line].PlayoutDelay, sdp.PlayoutDelayURI)
+		w.extension(lines[s.line].Orientation, sdp.OrientationURI)
 		w.source(s, sources[s.line])
 	})
 }

@@ -12,6 +12,7 @@ const (
 	RepairedRIDURI  = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"
 	TransportCCURI  = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 	PlayoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
+	OrientationURI  = "urn:3gpp:video-orientation"
 )
 
 // Heartbeat is the flag, on a media line, by which a sender that takes no keyframe requests still asks for ten receiver reports a second.
