@@ -100,3 +100,30 @@ func withOtherSignature(token string) string {
 	s.Sub(elliptic.P256().Params().N, s).FillBytes(signature[32:])
 	return token[:dot] + base64.RawURLEncoding.EncodeToString(signature)
 }
+
+func TestASessionIsRenewedToASitesTokenAtAnEdgeThatLacksItsKeys(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, keys, file := newCluster(t), newSite(), filepath.Join(t.TempDir(), "keys.json")
+		c.write(file, keys.jwks())
+		door := c.add("door", "origin", func(c *Config) { c.TokenKeys, c.TokenAudience, c.StateDir = file, "video", t.TempDir() })
+		c.add("edge", "edge", func(c *Config) { c.NoDoor = true })
+		c.publish(door, "game", 0)
+		until := func(key any, seconds int64, more jwt.MapClaims) string {
+			more["until"] = time.Now().Unix() + seconds
+			return siteToken("ES256", "ES256", key, more)
+		}
+		var location firstLocation
+		viewer := c.watchOn(until(keys["ES256"], 5, jwt.MapClaims{}), door, "/whep/cup/game", &location)
+		session := door.self.URL + *location.path.Load()
+		c.expect(c.renew(session, until(newSite()["ES256"], 100, jwt.MapClaims{}), 1), 401, signal.Unauthorized)
+		c.expect(c.renew(session, until(keys["ES256"], 100, jwt.MapClaims{"aud": "shop"}), 1), 401, signal.Unauthorized)
+		c.expect(c.renew(session, until(keys["ES256"], 100, jwt.MapClaims{"exp": 1}), 1), 401, signal.Unauthorized)
+		c.expect(c.renew(session, until(keys["ES256"], 100, jwt.MapClaims{"broadcast": "final"}), 1), 403, signal.Forbidden)
+		began := time.Now()
+		c.expect(c.renew(session, until(keys["ES256"], 15, jwt.MapClaims{}), 1), 204, "")
+		if lasted := c.awaitEnd(viewer, signal.TimeUp).Sub(began); lasted < 13*time.Second || lasted > 15*time.Second {
+			t.Errorf("it has played for %v", lasted)
+		}
+	})
+}

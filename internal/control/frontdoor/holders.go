@@ -97,12 +97,13 @@ func (h *Holders) add(session string, held holding) error {
 }
 
 // renew puts a session on another token. A revoked one ends the session, and any other that is refused changes nothing.
-func (h *Holders) renew(id, shown string, serial uint32) error {
+func (h *Holders) renew(request renewRequest) error {
+	id := request.Session
 	session, lives := h.session(id)
 	if !lives {
 		return errNoSession
 	}
-	err := h.rebind(id, shown, serial)
+	err := h.rebind(request)
 	if err != nil && signal.AsRefusal(err).Reason == signal.Revoked {
 		h.noteRevoked(id, err)
 		session.Close()
@@ -111,14 +112,16 @@ func (h *Holders) renew(id, shown string, serial uint32) error {
 }
 
 // rebind checks the token under the lock, so that a revocation cannot fall between the check and the entry.
-func (h *Holders) rebind(id, shown string, serial uint32) error {
+func (h *Holders) rebind(request renewRequest) error {
+	id, serial, tokens := request.Session, request.Serial, h.tokens
+	tokens.Vouched = request.Vouched
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	held, ok := h.holdings[id]
 	if !ok {
 		return nil // a public door admitted it
 	}
-	scope, holder, err := h.tokens.Read(shown, held.needs, time.Now())
+	scope, holder, err := tokens.Read(request.Token, held.needs, time.Now())
 	repeats := err == nil && holder == cmp.Or(held.narrower, held.holder)
 	switch {
 	case serial != 0 && serial <= held.renewal && !repeats:

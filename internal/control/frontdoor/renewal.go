@@ -14,6 +14,7 @@ type renewRequest struct {
 	Session string
 	Token   string
 	Serial  uint32 // the client's number for it, or zero
+	Vouched bool   `codec:",omitempty"` // as in token.Verifier
 }
 
 type renewReply struct {
@@ -24,11 +25,15 @@ type renewReply struct {
 // renewToken puts the session on the request's token. The node that holds the session checks it, since only that knows what it must allow.
 // A viewer gets a new ticket, because its last one falls with the old token.
 func (d *Door) renewToken(w http.ResponseWriter, r *http.Request, serial uint32) error {
+	vouched, err := d.config.Tokens.Vouch(token.Bearer(r), time.Now())
+	if err != nil {
+		return err
+	}
 	call := renewCall
 	if token.HasLimits(token.Bearer(r)) {
 		call = renewOnTermsCall
 	}
-	reply, err := callToChange(d, r, call, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r), Serial: serial})
+	reply, err := callToChange(d, r, call, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r), Serial: serial, Vouched: vouched})
 	if err != nil {
 		return err
 	}
@@ -48,7 +53,7 @@ func (d *Door) renewToken(w http.ResponseWriter, r *http.Request, serial uint32)
 // renew changes the session's holding, and then tells the edge or the origin. If another renewal comes between the two, it tells them again.
 func (d SessionService) renew(ctx context.Context, request renewRequest) (reply renewReply, err error) {
 	id := request.Session
-	if err = d.Holders.renew(id, request.Token, request.Serial); err != nil {
+	if err = d.Holders.renew(request); err != nil {
 		return reply, err
 	}
 	for told, held := (holding{}), d.Holders.of(id); err == nil && held != told; told, held = held, d.Holders.of(id) {

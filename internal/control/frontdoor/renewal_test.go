@@ -20,7 +20,7 @@ func TestRenewalsWithoutNumbersCountInTheOrderInWhichTheyReachedTheirDoors(t *te
 	order, now := &changeOrder{sessions: map[string]*lastChanges{}}, mono.Now()
 	renew := func(holder string, came mono.Time) error {
 		return order.make(t.Context(), renewRequest{Session: "session"}, now+came, func(context.Context) (bool, error) {
-			return true, holders.renew("session", testkit.Must(token.SignFor(ring, holder, scope, time.Now().Add(time.Hour))), 0)
+			return true, holders.renew(renewRequest{Session: "session", Token: testkit.Must(token.SignFor(ring, holder, scope, time.Now().Add(time.Hour)))})
 		})
 	}
 	testkit.Must(0, renew("cy", 2))
@@ -37,7 +37,7 @@ func TestASecondNarrowerTokenGetsTheWholeOverlap(t *testing.T) {
 		testkit.Must(0, holders.add("session", holding{needs: scope, holder: signal.Holder{Name: "ann"}}))
 		for _, scope.Stream = range []string{"game", "", "game"} {
 			time.Sleep(signal.LongestOverlap / 3)
-			testkit.Must(0, holders.renew("session", testkit.Must(token.SignFor(ring, "ann", scope, time.Now().Add(time.Hour))), 0))
+			testkit.Must(0, holders.renew(renewRequest{Session: "session", Token: testkit.Must(token.SignFor(ring, "ann", scope, time.Now().Add(time.Hour)))}))
 		}
 		narrowedAt := time.Now()
 		time.Sleep(2 * signal.LongestOverlap)

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/golang-jwt/jwt/v5"
 
@@ -88,4 +89,17 @@ func signedPublicly(token string) bool {
 	}
 	method, _ := header["alg"].(string)
 	return slices.Contains(publicMethods, method)
+}
+
+// Vouch reports whether a token is one that the site has signed for this fleet, and that holds now. It returns a *signal.Refusal for any other that is signed like one.
+// The rest are left to whoever knows what they must allow, as is every token at a door without the site's keys.
+func (v Verifier) Vouch(token string, now time.Time) (bool, error) {
+	if v.Issuer.Keys == nil || !signedPublicly(token) {
+		return false, nil
+	}
+	var claimed tokenClaims
+	_, _, _ = jwt.NewParser().ParseUnverified(token, &claimed) // Read finds what is wrong with it
+	v.Revocations, v.Shared = nil, nil                         // a revoked token must reach its session, which it ends
+	_, _, err := v.Read(token, Scope{Action: Watch, Broadcast: claimed.Broadcast}, now)
+	return err == nil, err
 }

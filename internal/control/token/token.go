@@ -96,6 +96,8 @@ type Verifier struct {
 	Seals       Seals             // may be nil
 	// Returning says that the holder has been admitted before, and is failing over or reconnecting.
 	Returning bool
+	// Vouched says that a door has found a site's token good by Vouch, so that a node without the site's keys need not.
+	Vouched bool
 }
 
 // Check returns the holder of a token that allows what is wanted at the given time, and
@@ -117,7 +119,10 @@ func (v Verifier) Read(token string, wanted Scope, now time.Time) (Scope, signal
 func (v Verifier) parse(token string, now time.Time, options ...jwt.ParserOption) (*tokenClaims, error) {
 	claims := &tokenClaims{public: signedPublicly(token)}
 	methods, keys := secretMethods, secretKeys(func() [][]byte { return keysFor(v.Ring, claims) })
-	if claims.public {
+	if claims.public && v.Vouched {
+		_, _, err := jwt.NewParser().ParseUnverified(token, claims)
+		return claims, err
+	} else if claims.public {
 		methods, keys = publicMethods, func(parsed *jwt.Token) (any, error) { return v.Issuer.key(parsed, claims) }
 	}
 	return claims, verifyWith(methods, keys, token, claims, now, options...)
