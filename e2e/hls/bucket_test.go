@@ -22,6 +22,7 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/internal/ops/webhook"
+	"spillway.example/spillway/internal/packager/bucket"
 	"spillway.example/spillway/internal/packager/hlstest"
 )
 
@@ -88,9 +89,14 @@ func TestARecordingReachesItsBucketThroughAnOutageOfTheStore(t *testing.T) {
 		t.Errorf("while the store is down, export says %s", said)
 	}
 	sender.Close()
+	var spooled hlstest.Playlist
 	testkit.Eventually(t, patience, "the spool has the end", func() bool {
 		text, _ := os.ReadFile(testkit.Must(filepath.Glob(filepath.Join(dir, "packager-1/spool-*/cup/game/video0.m3u8")))[0])
-		return strings.Contains(string(text), "#EXT-X-ENDLIST")
+		if ended := strings.Contains(string(text), "#EXT-X-ENDLIST"); !ended {
+			return false
+		}
+		spooled = hlstest.Parse(string(text))
+		return true
 	})
 	kill(t, packager)
 	testkit.Must(0, packager.Start())
@@ -109,9 +115,18 @@ func TestARecordingReachesItsBucketThroughAnOutageOfTheStore(t *testing.T) {
 	mu.Lock()
 	defer mu.Unlock()
 	all, found := slicesOf(sent), slicesOf(ffmpeg(t, "-i %s -an -c copy -f h264 -", filepath.Join(dir, "whole.mp4")))
-	first := slices.Index(all, found[0]) // the sender began before it was connected, and may have coded a few more as it left
-	if first < 0 || len(all)-first-len(found) > 30 || !slices.Equal(all[first:first+len(found)], found) {
+	first := slices.Index(all, found[0]) // the sender began before it was connected, and may have coded more as it left
+	if first < 0 || !slices.Equal(all[first:first+len(found)], found) {
 		t.Errorf("the export has %d of %d frames, from number %d", len(found), len(all), first)
+	}
+
+	var confirmed hlstest.Decoder
+	store := testkit.Must(bucket.Open(location))
+	for _, segment := range spooled.Segments {
+		confirmed.Play(t, testkit.Must(store.Get(t.Context(), "cup/game/"+segment.URI)))
+	}
+	if len(confirmed.Frames) != len(found) {
+		t.Errorf("the packager had confirmed %d frames, and the export has %d", len(confirmed.Frames), len(found))
 	}
 
 	// A packager without a spool replays it from the bucket.

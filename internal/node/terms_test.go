@@ -39,11 +39,13 @@ func (c *cluster) watchOn(shown string, door *Node, path string, web http.RoundT
 	return viewer
 }
 
-// videoRate returns what a viewer gets once it has had time to change its layer, in kbit/s.
+// videoRate returns what a viewer gets of the stream "main" once it has had time to change its layer, in kbit/s.
 func (c *cluster) videoRate(viewer *client.Viewer) (kbits int) {
 	c.play(viewer, 6*time.Second)
 	for until := time.Now().Add(2 * time.Second); time.Now().Before(until); {
-		kbits += len(testkit.Must(viewer.Next(c.Context())).Data)
+		if frame := testkit.Must(viewer.Next(c.Context())); frame.Stream == "main" {
+			kbits += len(frame.Data)
+		}
 	}
 	return kbits * 8 / 2000
 }
@@ -71,9 +73,9 @@ func TestASessionKeepsToItsRenewedTermsThroughMigrations(t *testing.T) {
 	inEachMigration(t, func(f *migratingFleet, migrate func(int)) {
 		f.send("main", 0, threeLayers...)
 		time.Sleep(3 * time.Second)
-		var location firstLocation
+		var location firstLocation // with one stream, its viewer could keep the session at an edge that is only cut off
 		streams, until := []string{"main", "bench"}, time.Now().Add(55*time.Second).Truncate(time.Second)
-		viewer := f.watchOn(f.sell(jwt.MapClaims{"streams": streams, "max_layer": 0, "until": time.Now().Unix() + 15}), f.origin, "/whep/cup/main?edge=near-1", stockOffers{&location})
+		viewer := f.watchOn(f.sell(jwt.MapClaims{"streams": streams, "max_layer": 0, "until": time.Now().Unix() + 15}), f.origin, "/whep/cup?streams=main,bench&edge=near-1", stockOffers{&location})
 		session := f.origin.self.URL + *location.path.Load()
 		wantRate := func(when string, want int) {
 			f.expect(f.do(http.MethodPatch, session, `{"layer":[2]}`, "Content-Type", "application/json"), 204, "")
