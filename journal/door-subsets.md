@@ -26,3 +26,4 @@ Requests about a session still go from any door to the edge that has it. Loads t
 
 A real fleet of 782 nodes once failed to form in 60 s, on machines that were full for the first 15 s. In the simulation, where gossip takes no processor time, 120, 400 and 1,000 nodes form in 4.5, 4.7 and 7.5 s. So the protocol is not the limit, and its cost is the suspect.
 At 400 nodes, a sixth of all processor time went to parsing every member's description again in every exchange of lists. With that, and two smaller wastes, removed, the run took 42 s of a core in place of 51 (one run each). Most of the rest is memberlist encoding and compressing its lists.
+With totals for each zone, one run of 1,000 nodes formed in 7.0 s, and took 0.22 s of a core for each node. Half of that was the exchange of lists.

@@ -3,7 +3,7 @@
 A kickoff brings 200 joins a second, and an edge's death a thousand at once, onto cores that are busy sending. A heap
 profile showed about 200 kB allocated for each, so the guess was that copies of the offer were the cost.
 
-They are not. [The third look](#third-look-every-microsecond) has the account, and [the fourth](#fourth-look-1100-and-600) today's figures. All figures are from a 32-core AMD EPYC guest that was busy with other work; they show sizes only.
+They are not. [The third look](#third-look-every-microsecond) has the account, and [the fifth](#fifth-look-our-own-steps) today's figures. All figures are from a 32-core AMD EPYC guest that was busy with other work; they show sizes only.
 
 ## Where the time goes
 
@@ -291,3 +291,57 @@ Not built: joining the answer's writes, worth 1.5% over HTTP and up to 3% over H
 A kept library would be better than our 234 lines, unless it costs joins. It does. With `pion/sdp` also reading each offer, the edge took 474 (454-477) joins a second over HTTP, and 339 (289-360) over HTTPS.
 That is 7 to 16% fewer than the unchanged code in the same run, in all six pairs, with a median of 8%. A true replacement would win back our own splitting, which is 1%, and lose the comparing of repeated sections.
 No option above gains as much over HTTP. So our reader stays, and is still fuzzed against `pion/sdp`. That also refused a test offer whose last line has no line ending, which ours takes.
+
+## Fifth look: our own steps
+
+**Joins over HTTP are about half as fast again as in 1483a7da. Both targets are still missed:** 859 of 1,100, and 403 of 600.
+
+`bench --only joins` ran on a 32-core Zen 3 guest, in three alternating rounds. Each round had four runs side by side on eight cores each, which makes every run slower than one alone. All used today's lab.
+
+| Joins a second a core | HTTP | HTTPS |
+|---|---|---|
+| 1483a7da, twelve runs | 580 (453-714) | 373 (334-416) |
+| All of the changes below but the handshake | 671, 610, 680 | 390, 383, 420 |
+| **All of them** | **859, 809, 934** | **403, 399, 423** |
+| And `pion/sdp` reads each offer too | 758, 644, 759 | 390, 377, 386 |
+| And newcomers' rushes let the heap grow fourfold | 979, 734, 927 | 343, 458, 452 |
+
+### The handshake leaves the library's connection
+
+The second row is the best that we have with Pion's connection, and it is 40% short. Its other rows are the kernel, `net/http` and the runtime, as the third and fourth looks found. So the target cannot be met that way.
+Commit `4d5c6d7`'s state machine is therefore back as `rtc/handshake`, for viewers whose edge is the DTLS server. Senders, links, viewers who ask to be the server, and the Go client keep Pion's connection. The lab's crowd had a copy of its client half, which is gone.
+
+- Pion still parses every message and opens every record, and the standard library parses certificates and does all the arithmetic. Ours are the order of the steps, the joining of fragments and the PRF.
+- It takes only what RFC 8827 prescribes: ECDHE on P-256, with ECDSA and AES-128-GCM. A viewer with none of that was served before, and is now refused with an alert. We know of none.
+- It writes its secrets as Pion's `dtls.State` reads them, so backups of any release take them as before.
+- One goroutine reads the same pipe as Pion did. So turns, repeats, the held last flight and the goodbye are the code that they were.
+- Its tests change every byte of every message, leave out each proof, and compare keys with Pion's for five kinds of client key. Chromium, Firefox, GStreamer, Pion and libdatachannel connect. **Safari was not tried, and nobody but its author has reviewed it.**
+
+### What each change gains
+
+These are rows of `perf` on a busy Xeon (model 207), in µs a join, from one profile before and one after.
+
+| Change | Before | After |
+|---|---|---|
+| The handshake's goroutines, without the curve's assembly | 607 | 385 |
+| Collecting garbage, by the same change | 217 | 158 |
+| An offer's lines are counted once in one pass, and not three times in two | 46 | Under 12 |
+| The latest lists of formats are read once for all offers | 28 | Under 12 |
+| A PRF that keeps its HMAC: the handshake's goroutine again | 385 | 336, on a host that was perhaps a tenth faster |
+
+A join still allocates about 125 kB, of which 36 stay for the viewer and its idle connection. The offer's text is 19, the ciphers' key schedules 12, the token and ticket 9, and the answer 7. So **joins are not free of garbage**.
+
+### `pion/sdp` stays out
+
+It costs 12 to 20% of the joins over HTTP in the three pairs above, and joins miss their target already. A true replacement would win back our own splitting, which is 2%.
+
+### Not built
+
+| Option | Estimate | Why not |
+|---|---|---|
+| More room for newcomers' garbage | Within the noise, in the last row | It costs memory |
+| The door's own edge is asked on the request's goroutine | 3% | The search's deadline would have to reach into the edge |
+| TLS without the post-quantum exchange | 130 µs of about 2,400 | It weakens a default |
+| HTTP/1.1 only | 300 µs | As in the fourth look |
+
+Over HTTPS, TLS's handshake takes 500 µs and HTTP/2 another 300, all in the standard library. With those and DTLS's arithmetic alone, a join is near 1,200 µs of the 1,667 that the target allows. I had expected the handshake's gain to show over HTTPS too, as about 15%. It measured 3%, and I did not find out why.

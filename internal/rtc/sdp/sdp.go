@@ -2,7 +2,7 @@
 //
 // Nine in ten lines of a browser's offer describe payload formats, and every video section repeats them.
 // So those lines are kept as one piece of text, which a reader can compare before it reads it.
-// With pion/sdp an edge takes about 7% fewer joins a second (journal/join-cost.md).
+// With pion/sdp an edge takes 12 to 20% fewer joins a second (journal/join-cost.md).
 package sdp
 
 import (

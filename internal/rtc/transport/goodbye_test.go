@@ -17,9 +17,10 @@ func TestAGoodbyeIsHeardThatComesJustAsAForgedAlertIsGivenUp(t *testing.T) {
 			var ours, peer *DTLS
 			var heard atomic.Int32
 			config := DTLSConfig{Identity: brittleIdentity, RemoteFingerprint: brittleIdentity.Fingerprint(), Done: func(*Keys, error) {}}
+			config.Lean = try%2 == 0
 			config.Send, config.PeerClosed = func(datagram []byte) { peer.Receive(bytes.Clone(datagram)) }, func() { heard.Add(1) }
 			ours = newDTLS(config)
-			config.Send, config.PeerClosed, config.Client = func(datagram []byte) { ours.Receive(bytes.Clone(datagram)) }, nil, true
+			config.Send, config.PeerClosed, config.Client, config.Lean = func(datagram []byte) { ours.Receive(bytes.Clone(datagram)) }, nil, true, false
 			peer = newDTLS(config)
 			peer.start()
 			time.Sleep(time.Second)
