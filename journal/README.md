@@ -95,6 +95,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [One controller for overload](overload-control.md)
 - [Measuring an edge's path by its own bursts](measuring-the-path.md)
 - [A queue that drops on an edge's path](shared-bottleneck.md)
+- [Filling a link that is not stated](unstated-links.md)
 - [The viewers behind a link are one connection](one-connection.md)
 - [A keyframe for everyone, on a full link](full-link.md)
 - [Shedding as little as will do](shedding.md)

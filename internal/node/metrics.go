@@ -173,6 +173,8 @@ func (s series) edge(stats edge.Stats) {
 	s.gauge("sessions_unconnected", "Viewers in a row who never connected, if there were five or more, and the last within 5 minutes.", float64(stats.Unconnected))
 	s.gauge("seats", "The limit for newcomers.", float64(stats.Seats))
 	s.gauge("lowered_viewers", "Viewers who get less than they asked for, because the edge is short of capacity.", float64(stats.Lowered))
+	s.gauge("shared_bottlenecks", "Congested links in the network that some of the viewers share, such as one provider's.", float64(stats.Groups))
+	s.gauge("shared_bottleneck_viewers", "Viewers who are paced, and may be lowered, for such a link.", float64(stats.Grouped))
 	s.gauge("thinned_levels", "Temporal levels of video that all viewers go without, because the edge is short of capacity.", float64(stats.Thinning))
 	s.gauge("keyframe_wait_seconds", "How long the last viewer's copy of a usual keyframe would wait if the path were full. It is reckoned from the keyframes' sizes until the path has been half full.", stats.KeyframeWait.Seconds())
 	s.counter("shed_viewers_total", "Viewers sent away, because not even the lowest layers fitted.", uint64(stats.Shed))

@@ -47,7 +47,7 @@ func (n *Node) startRoles() (err error) {
 	n.startBackups()
 	if p.has(fleet.Origin) || p.has(fleet.Edge) {
 		n.endpoint, err = transport.Listen(transport.Config{
-			Addr: p.media, Announce: p.announce, Shards: p.Shards, Unsegmented: p.Unsegmented, Card: n.rings, TrueSizes: p.MaxPackets > 0, PoolsSizes: p.MaxMbit > 0, Spool: !p.has(fleet.Edge),
+			Addr: p.media, Announce: p.announce, Shards: p.Shards, Unsegmented: p.Unsegmented, Card: n.rings, TrueSizes: p.MaxPackets > 0 || p.MaxMbit == 0, PoolsSizes: p.MaxMbit > 0, Spool: !p.has(fleet.Edge),
 			Host: n.machine.Host, Log: n.log, NewID: func() string { return token.NewSessionID(n.ring) },
 		})
 		if err != nil {

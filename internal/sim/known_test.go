@@ -69,7 +69,6 @@ var sideEffects = map[string]string{
 	"a-takeover-skips-the-default-trail":  longGap,
 	"halved-link-short-queue":             longGap + `|lost a frame on a wide link`,
 	"narrows-shallow":                     longGap + `|a gap over 1s`,
-	"narrows-short-queue":                 `were sent away although they fit`,
 	"narrows-briefly":                     `still refused 10 s after`,
 	"squeeze-bits":                        refusedMove + `|neither a picture nor a reason|a gap over 3s`,
 	"sudden-kickoff":                      `told "busy"`,

@@ -14,12 +14,13 @@ import (
 func init() {
 	schedules["narrows-deep"] = schedule{narrowsForGood(300*time.Millisecond, 1500*time.Millisecond), 8}
 	schedules["narrows-shallow"] = schedule{narrowsForGood(40*time.Millisecond, 300*time.Millisecond), 0}
-	schedules["narrows-short-queue"] = schedule{narrowsBehindAShortQueue, 0}
+	schedules["narrows-short-queue"] = schedule{narrowsBehindAShortQueue, 3}
 	schedules["narrows-with-sound"] = schedule{narrowsWithSound(55, 90), 0}
 	knownIssues["raised-layers-overfill-a-narrowed-path"] = knownIssue{"narrows-with-sound", `a gap over 1s`, 1, 300}
 	sideEffects["narrows-with-sound"] = `asked again`
-	schedules["narrows-under-a-few"] = schedule{narrowsWithSound(30, 48), 0}
-	knownIssues["a-few-viewers-overfill-their-path"] = knownIssue{"narrows-under-a-few", `a gap over 1s|` + longGap, 1, 30}
+	schedules["narrows-under-a-few"] = schedule{narrowsWithSound(30, 48), 3}
+	schedules["narrows-tightly"] = schedule{narrowsTightlyBehindAShortQueue, 0}
+	sideEffects["narrows-tightly"] = longGap
 }
 
 // narrowsForGood narrows an edge's path until only the lowest layers fit, behind a queue whose depth lies in a range.

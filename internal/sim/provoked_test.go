@@ -17,7 +17,6 @@ func init() {
 	provoke("a-limit-lasts-over-10-seconds", narrowsUnderAGrowingAudience, `still refused 10 s after`, 20, `told "measuring"`, lateStart, longGap)
 	provoke("a-narrowed-path-is-slow-to-learn", squeezeWithoutAQueue, `neither a picture nor a reason on|a gap over 3s`, 30, longGap, refusedMove)
 	provoke("a-narrowing-costs-two-keyframes", narrowsWithoutAQueue, longGap, 20, `a gap over 1s`)
-	provoke("a-short-queue-sheds-viewers-who-fit", narrowsTightlyBehindAShortQueue, `were sent away although they fit`, 20, longGap)
 	provoke("an-edge-fails-between-panels", ownerFailsBetweenPanels, `had no video`, 20, `is the longest gap`, longGap)
 	provoke("goodbyes-overflow-the-path", goodbyesFillAQueue, `a gap over 1s`, 20)
 }

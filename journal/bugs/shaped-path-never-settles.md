@@ -27,6 +27,9 @@ On processes, in one run: 2 rounds of shedding in those 35 s, and none of the 52
 
 **Open.** The first overflow remains, and so does one after each hold, since only seats can show that a shaper has gone. Each sends the newest viewers away. `--max-mbit` prevents both.
 
+Later, [higher layers took over the trying](../unstated-links.md), by 1.7% a second, so a stream that has them loses no seat after a hold.
+A policer gives no warning before its first overflow. If that comes as an idle edge's crowd rises to its top layer, those viewers freeze until the next keyframe (`a-policer-gives-no-warning`).
+
 **Tests.** The schedule `token-bucket`. `a-shaped-path-overflows-again` is expected to fail.
 
 [The bound on a path's queue](deep-queue-keeps-collapsing.md) does not help, since the seats are given while the bucket still hides the queue. `long-token-bucket` failed 8 seeds of 8 with and without it. There was no time for seats that can be taken back.

@@ -1,6 +1,6 @@
 # An audience of under 50 overfills a path that is not stated
 
-State: open
+State: fixed
 
 Found by: a control run for [the few that a narrowing has left](few-who-are-left-overfill-the-path.md)
 
@@ -9,6 +9,6 @@ Found by: a control run for [the few that a narrowing has left](few-who-are-left
 **Cause.** The edge enforces no limit below `leastViewers`, since so few may share a link of their own. That leaves each viewer's own estimate.
 We did not trace why that fails to keep them on their lowest layers.
 
-**Not tried.** A lower `leastViewers` would let one office's bad link limit a whole edge. It needs a limit that lowers layers and refuses nobody.
+**Fix.** From 13 troubled viewers on, a limit is [provisional](../unstated-links.md): it sets the pace and lowers layers, and refuses nobody.
 
-**Test.** `TestKnownIssues/a-few-viewers-overfill-their-path` in `sim`, whose schedule shows freezes in 10 seeds of 12.
+**Test.** The schedule `narrows-under-a-few`, which showed freezes in 10 seeds of 12, and now in none of 30.

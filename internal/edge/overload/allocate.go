@@ -91,13 +91,15 @@ type Viewer struct {
 	Timed    bool    // it reports when its packets arrive
 	// Troubled is when its packets last met a queue, were lost, or drew no feedback in time. It is zero if they never have.
 	Troubled mono.Time
+	Member   *Member // nil if it is never to be in a group
 
 	Steps   int  // how many layers it goes without; the last decision's, on the way in
 	Surplus bool // it is served only while its shard is on time
 	Shed    bool // it is to be sent away
 
-	yields   bool // it gives its higher layers up for newcomers, however long it has watched
-	standing standing
+	yields     bool // it gives its higher layers up for newcomers, however long it has watched
+	standing   standing
+	otherSteps int // the steps that other limits have left it
 }
 
 // standing orders the claims to higher layers. Viewers of one standing are lowered alike.

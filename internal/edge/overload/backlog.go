@@ -25,7 +25,7 @@ func (p *path) boundBacklog() {
 	if p.enforced() && p.present-p.cutAt < slotsIn(burstVote) {
 		leastSlots = 2 * round
 	}
-	wait, rate, grew := p.backlog(max(p.soundFrom, p.cutAt+round), leastSlots)
+	wait, rate, over, grew := p.backlog(max(p.soundFrom, p.cutAt+round), leastSlots)
 	// Small packets are charged for more bits than they have, and those of a keyframe are not. A rate that may be
 	// mostly a keyframe's does not show that lowest layers of small packets are too much, so that is left to the rounds.
 	if p.earlier.Bits <= leastCharge*p.earlier.Packets && rate.Bits < p.earlier.Bits {
@@ -34,12 +34,34 @@ func (p *path) boundBacklog() {
 	if c := p.capacity(); grew && (!p.enforced() || rate.share(c)*near <= 1) {
 		p.heardAt, p.queue.longest = p.present, wait
 		p.overflowed(rate.Times(cruiseGain), p.limited() && p.sending().share(c) > holdFrom)
+		p.measured = over
+	}
+}
+
+// stretch is the slots over which a rate was measured, and the loss that had been reported of them by then.
+type stretch struct {
+	first, last int64
+	loss        float64
+}
+
+// correctBacklog cuts the limit again once it is known that the queue dropped much of what it seemed to serve.
+// A train that is lost whole is reported only after the next has passed the queue.
+func (p *path) correctBacklog() {
+	m := p.measured
+	if m.last == 0 || p.present-m.first >= int64(len(p.slots)) || !p.limited() {
+		return
+	}
+	t := p.sum(m.first, m.last)
+	if share := (1 - t.loss()) / (1 - m.loss); share*near < 1 {
+		p.queue.longest = p.slot(m.last).witness().wait
+		p.overflowed(p.cutWith.Times(share), false)
+		p.measured = stretch{m.first, m.last, t.loss()}
 	}
 }
 
 // backlog follows a queue back from the latest timed slot, as far as another. It returns the present wait and the rate at which the queue
 // was served, if it has grown by the allowance while trains kept arriving. Receivers that stall make long waits too, but after a pause.
-func (h *history) backlog(from, leastSlots int64) (wait time.Duration, rate Rate, grew bool) {
+func (h *history) backlog(from, leastSlots int64) (wait time.Duration, rate Rate, over stretch, grew bool) {
 	var first, last int64
 	var pause, longest time.Duration
 	for n := h.present; n >= max(from, h.present-slotsIn(deepestQueue)); n-- {
@@ -63,7 +85,7 @@ func (h *history) backlog(from, leastSlots int64) (wait time.Duration, rate Rate
 		}
 	}
 	if last-first < leastSlots {
-		return 0, Rate{}, false
+		return 0, Rate{}, stretch{}, false
 	}
 	head, tail, t := h.slot(first).witness(), h.slot(last).witness(), h.sum(first, last)
 	took := tail.leftAt().Sub(head.leftAt())
@@ -71,7 +93,7 @@ func (h *history) backlog(from, leastSlots int64) (wait time.Duration, rate Rate
 	if wait, rate = tail.wait, t.over(took); steady && t.loss() < leastLoss { // a queue that loses packets can grow no more
 		wait = h.presentWait(last, rate)
 	}
-	return wait, rate, steady && tail.wait-head.wait >= allowance && tail.wait >= longest*2/3
+	return wait, rate, stretch{first, last, t.loss()}, steady && tail.wait-head.wait >= allowance && tail.wait >= longest*2/3
 }
 
 // presentWait returns what the wait of a timed slot has grown to with all that was sent since, on a path of some rate.

@@ -87,6 +87,8 @@ type Decision struct {
 	// Bursting says that not even the lowest layers fit, but only because a sender's bitrate has just risen. All viewers share that delay too.
 	Bursting bool
 
+	Groups, Grouped int // that are held to a bottleneck of their own, and the viewers in them
+
 	Thinning       cache.Thinning // of every viewer's video
 	ViewersPerSeat float64        // on their lowest layers; one or more
 	KeyframeWait   time.Duration  // for the last viewer's copy on a full path
@@ -110,6 +112,7 @@ type Controller struct {
 	burst        burst
 	costs        costs
 	path         path
+	groups       groups
 	tick         time.Duration
 	savingSends  bool      // the processor is busy enough for that
 	received     float64   // packets a second from each viewer, as a slow mean
@@ -205,7 +208,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	for i := range s.Viewers {
 		c.had = append(c.had, s.Viewers[i].Steps)
 	}
-	used := lowest.plus(1, t.rise)
+	used := lowest.plus(1, t.rise).plus(-1, c.beyondSeats(capacity))
 	if c.known() { // more will follow those who are failing over, and the ledger admits them only once layers have been lowered
 		for _, r := range []int{bits, packets} {
 			used[r] += max(t.moving[r], p.ofTraffic(s.Expected)[r], s.Reserve/(1-s.Reserve)*t.lowest[r])
@@ -217,8 +220,12 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	layers := budget{used: used, reserved: reserved, raiseTo: p.raiseMark(sending, now.Sub(c.wholeAt), d.Newcomers.Limit == limits[processor] && d.Newcomers.Viewers <= viewers)}
 	d.ViewersPerSeat, layers.seatBits = t.seatRoom(s)
 	p.allocate(s.Viewers, c.had, layers)
+	if rate := c.path.forLayers(); rate != (Rate{}) {
+		c.boundLayers(s.Viewers, rate, extra.Plus(heard))
+	}
 	d.Spare = c.spare(s, extra)
 	d.Lowered = countLowered(s.Viewers)
+	d.Groups, d.Grouped = c.groups.limited()
 	d.Recovering = c.costs.recovers(sending[processor], lowest[processor]) && t.mayShareDelay(viewers)
 	d.Unhurried = p.fill > 0 && t.recent == 0 && load{}.fits(sending, p.shed().plus(-1, load{processor: priceError})) && t.rise == load{}
 	d.PathRecovering = t.pathRecovers(lowest, overhead) && t.mayShareDelay(viewers)
@@ -250,8 +257,11 @@ func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load 
 	if now.Sub(c.fairAt) >= group {
 		mark[processor] = max(mark[processor], fullBusy-max(sending[processor]-t.promised[processor], 0))
 	}
-	if c.path.enforced() && c.path.present-c.path.waryFrom < lapse {
+	if c.path.enforced() && c.path.present-c.path.waryFrom < slotsIn(lapse) {
 		mark = mark.plus(-c.path.pacer.trust(), wariness)
+	}
+	if c.path.enforced() && c.path.shaper.bounds(c.path.present) && t.wantedBits > disproofRatio*t.lowestBits { // layers try it, since those can be taken back
+		mark[bits] *= min(c.path.shaper.rate.Bits/c.path.capacity().Bits, 1)
 	}
 	return mark
 }
@@ -330,6 +340,7 @@ func (c *Controller) measure(now mono.Time, s *Sample, behind bool) {
 	c.costs.measure(s, min(playing, served), behind)
 	c.path.earlier, c.path.earlierSurcharge = lowestOfEarlier(now, s.Viewers, c.received)
 	c.path.observe(now, s, c.costs.pressed)
+	c.groups.step(now, s, &c.path, c.costs.pressed)
 	if playing > 0 {
 		share := weight(span) / 4
 		if c.Packets > 0 { // a mean that rose slowly from zero would let a crowd overfill an edge that has just started

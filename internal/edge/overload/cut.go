@@ -35,6 +35,7 @@ func (p *path) cutSparing(served, least Rate) {
 	p.findLimit()
 	p.best, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, p.present, p.present
 	p.doubt.filled(to)
+	p.cutWith, p.measured = served, stretch{}
 	p.shaper.left = to
 	p.judged = p.present / round * round // what was sent before says nothing of the new limit
 	p.queue, p.pacer = standingQueue{from: p.judged + round}, pacer{ceiling: to, queued: p.queue.longest, resting: 2 * cruiseFor, unsure: true}

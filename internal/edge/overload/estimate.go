@@ -22,6 +22,14 @@ func (p *path) mayHaveWidened() bool {
 	return p.fellBelowItsLoad() && p.present-p.fullAt >= slotsIn(group) && p.pacer.resting <= 0 && !p.shaper.holds(p.present)
 }
 
+// mayFit reports whether it is too early to send viewers away whose lowest layers have some load.
+// A limit may be on trial. Or it may be new, and too little only beside the repairs of its overflow, and by what a first measurement errs,
+// which is more for packets.
+func (p *path) mayFit(lowest load) bool {
+	fresh := p.enforced() && p.cutAt > 0 && p.present-p.waryFrom < slotsIn(2*group) && !p.requests.crowd(p.capacity())
+	return p.onTrial() || fresh && lowest[bits] < 1 && (lowest[packets] < 1 || lowest[packets] < near && p.cutAt == p.waryFrom)
+}
+
 // nameEstimates marks the limits in a decision that rest neither on the stated capacity nor on a confirmed measurement
 // which the path's traffic bears out. It changes no number, only the reason that a refused viewer hears.
 func (c *Controller) nameEstimates(d *Decision, stated Rate) {

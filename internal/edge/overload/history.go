@@ -11,23 +11,30 @@ import (
 const (
 	// Feedback is awaited until all but lateShare of it has usually come. Far viewers may be the only ones with good links.
 	lateShare = 0.05
-	// The wait that all share is that of the quickest trains, one in quickShare.
-	quickShare = 8
 )
 
 // tally is traffic, and what receivers said of it.
 type tally struct {
 	sent           Rate
 	heard          float64 // packets that came in, which many paths count too
-	received, lost float64
-	trains, timed  int // sent, and timed by their receivers
+	received, lost float64 // weighted
+	known, missing float64 // the packets that have been reported on, and the lost ones among them
+	trains, timed  int     // sent, and timed by their receivers
 }
 
 func (t *tally) add(u tally) {
-	*t = tally{t.sent.Plus(u.sent), t.heard + u.heard, t.received + u.received, t.lost + u.lost, t.trains + u.trains, t.timed + u.timed}
+	*t = tally{t.sent.Plus(u.sent), t.heard + u.heard, t.received + u.received, t.lost + u.lost, t.known + u.known, t.missing + u.missing, t.trains + u.trains, t.timed + u.timed}
 }
 
-func (t *tally) loss() float64 { return t.lost / max(t.received+t.lost, lossyWeight) }
+// loss returns the share of packets that the path may have dropped. Receivers that are usually clean speak for it, as long as they are.
+// Once they lose packets too, the few that are left are merely the lucky ones, and all count alike.
+func (t *tally) loss() float64 {
+	clean, cleanLost := t.received+t.lost-lossyWeight*t.known, t.lost-lossyWeight*t.missing
+	if t.known > 0 && (clean < lateShare*t.known || cleanLost >= leastLoss*clean) {
+		return t.missing / t.known
+	}
+	return t.lost / max(t.received+t.lost, lossyWeight)
+}
 
 // over returns the rate at which the traffic was delivered, if that took some time.
 func (t *tally) over(d time.Duration) Rate {
@@ -37,6 +44,7 @@ func (t *tally) over(d time.Duration) Rate {
 // slot is the tally of all shards, and the quickest of its timed trains.
 type slot struct {
 	tally
+	census   census   // of those who are not paced in a group
 	quickest []report // in the order in which they passed all queues
 }
 
@@ -113,7 +121,10 @@ func (h *history) record(now mono.Time, feedback []*Feedback) {
 func (h *history) enter(r report, age time.Duration) {
 	const step, kept = 10 * time.Microsecond, 32
 	s := h.slot(slotAt(r.sentAt))
-	if s.add(tally{received: float64(r.received), lost: float64(r.lost)}); r.wait < 0 {
+	if r.group == nil || !r.group.limited() {
+		s.census.note(&r)
+	}
+	if s.add(r.tally()); r.wait < 0 {
 		return
 	}
 	if h.delay -= step; age > h.delay { // the usual way to follow a quantile

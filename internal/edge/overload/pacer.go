@@ -33,6 +33,9 @@ func (p *pacer) rest(capacity Rate) {
 	}
 }
 
+// awaitsBurst reports whether a probe is due, and has had nothing to send yet.
+func (p *pacer) awaitsBurst() bool { return p.resting < 0 }
+
 // trust returns how much of the room that is kept for caution is still kept. It halves with each probe after the first that finds
 // the path not full. Otherwise that room could leave the viewers too few for any burst of theirs to show a limit wrong.
 func (p *pacer) trust() float64 { return math.Pow(0.5, float64(max(p.probes-1, 0))) }

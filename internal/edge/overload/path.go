@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// Fewer than leastViewers may well share a link of their own, and each one's pacing will do.
-	leastViewers = 50
+	// Fewer than leastViewers may well share a link of their own, so it costs them layers and never a seat.
+	// For fewer than fewViewers, each one's own pacing will do.
+	leastViewers, fewViewers = 50, 2 * leastTrains
 	// Slots are judged a round at a time, with the window before them. It takes leastTrains timed trains to tell anything.
 	round, window, leastTrains = int64(Interval / slotSpan), 3 * round, 12
 	// Viewers are silent if they also time fewer than one train in silentShare.
@@ -21,12 +22,10 @@ const (
 	leastQueue, leastLoss = 15 * time.Millisecond, 0.04
 	// A round of a few viewers may lose strayLoss packets by chance, which would be a large share of it.
 	strayLoss = 2
-	// Rates within a factor of near are alike. A burst has outrun the path if it was faster by outrunBy.
-	near, outrunBy = 1.25, 1.1
+	// A burst has outrun the path if it was faster by outrunBy.
+	outrunBy = 1.1
 	// From its offer, a viewer takes about joinTime to be sent its first train.
 	joinTime = 300 * time.Millisecond
-	// A limit lapses when the path has not been full for so many slots, and no crowd is waiting to fill it.
-	lapse = int64(20 * time.Second / slotSpan)
 )
 
 // path estimates the bottleneck that an edge's viewers share, much as BBR does for one connection.
@@ -40,9 +39,14 @@ type path struct {
 	judged    int64 // the first slot that has yet to be
 	soundFrom int64 // the first whose waits can be believed, after a shard was last starved
 
-	best    [4]Rate // delivered, in this group and those before
-	state   pathState
-	stated  Rate // zero unless the operator has stated the path, and no front door shares it
+	best   [4]Rate // delivered, in this group and those before
+	state  pathState
+	stated Rate // zero unless the operator has stated the path, and no front door shares it
+	// attested says that many viewers have met the limit. Until it is enforced, a provisional one sets only the pace and the layers.
+	attested, provisional bool
+	// These are all viewers' present layers, those that they have been allotted, their highest and their lowest.
+	playing, allotted, wanted, lowest Rate
+
 	earlier Rate // what the earlier viewers take on their lowest layers
 	// earlierSurcharge is the part of those bits that is only charged.
 	earlierSurcharge float64
@@ -52,7 +56,11 @@ type path struct {
 	heardAt, fullAt, noiseAt, overflowAt, cutAt int64
 	// The latest in which a burst met a queue or loss that the traffic explains, and both.
 	queuedAt, spiltAt int64
+	strainedAt        int64 // the same for a wait that is too short to count as a queue
 	lossAt            int64 // the latest that lost more than the viewers' own links explain
+	enforcedAt        int64
+	cutWith           Rate    // what was served at the last cut
+	measured          stretch // by the last cut, if the backlog caused it
 	// waryFrom is the first cut of the latest overflow, which may take several within a group.
 	waryFrom int64
 	// slowAt is the present slot when a round that was about as fast as any was last found to have queued.
@@ -62,12 +70,14 @@ type path struct {
 	// sharedAt is when a limit was last enforced on leastViewers or more.
 	sharedAt mono.Time
 
+	pattern  pattern
 	links    links
 	doubt    doubt
 	requests requests
 	vote     vote
 	queue    standingQueue
 	policer  policer
+	drops    drops
 	shaper   shaper
 	pacer    pacer
 	usage    usage
@@ -84,6 +94,12 @@ func (p *path) capacity() (c Rate) {
 // A shard that is starved of processor time stamps its packets early and reads late, so what it sent then shows nothing.
 func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	p.vote = countVotes(now, s.Viewers, p.quorum(s.Viewers))
+	p.playing, p.allotted, p.wanted, p.lowest = Rate{}, Rate{}, Rate{}, Rate{}
+	for i := range s.Viewers {
+		v := &s.Viewers[i]
+		p.playing, p.allotted = p.playing.Plus(v.Sending), p.allotted.Plus(v.Demand[v.Steps])
+		p.wanted, p.lowest = p.wanted.Plus(v.Demand[0]), p.lowest.Plus(v.Demand[Bottom])
+	}
 	if len(s.Viewers) > 0 {
 		p.firstAt = s.Viewers[min(len(s.Viewers)-1, leastTrains)].Since.Add(joinTime)
 	}
@@ -92,6 +108,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.judged, p.queue = (p.present+window)/round*round+round, standingQueue{}
 		p.soundFrom = p.judged
 	}
+	p.correctBacklog()
 	p.boundBacklog()
 	for ; startOf(p.judged+round+1) <= p.reported(now); p.judged += round {
 		p.judge(p.judged, p.judged+round)
@@ -104,7 +121,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.fullAt, p.pacer = p.present, pacer{ceiling: p.capacity(), resting: cruiseFor, unsure: true}
 		p.doubt.filled(p.capacity())
 	}
-	if p.present-p.fullAt >= lapse && !p.requests.crowd(p.capacity()) && !p.shaper.holds(p.present) {
+	if p.present-p.fullAt >= slotsIn(lapse) && !p.requests.crowd(p.capacity()) && !p.shaper.bounds(p.present) {
 		p.liftLimit()
 	}
 	if !p.limited() {
@@ -113,9 +130,15 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.liftLimit()
 		p.queuedAt = p.present // the audience grows warily all the same
 	}
+	p.settleDrops()
+	p.attested = p.limited() && (p.attested || p.vote.many)
 	if len(s.Viewers) >= p.quorum(s.Viewers) && p.credible() {
+		if p.state == limitFound && !p.attested {
+			p.shaper.retry(p.present)
+		}
 		p.enforceLimit()
 	}
+	p.provisional = p.state == limitFound && len(s.Viewers) >= leastTrains && p.credible()
 	if p.enforced() && len(s.Viewers) >= leastViewers {
 		p.sharedAt = now
 	}
@@ -143,11 +166,29 @@ func (p *path) swamped(to int64) bool {
 func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 	switch {
 	case p.enforced():
-		return p.requests.makeWay(p.pacer.next(p.capacity(), s.rate().Plus(p.requests.latest), need, behind), need)
+		return p.requests.makeWay(p.nextPace(s, need, behind), need)
+	case p.provisional:
+		return p.nextPace(s, need, behind).atLeast(p.lowest.Plus(need.minus(p.allotted).atLeast(Rate{})).Times(outrunBy))
 	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= p.quorum(s.Viewers) && p.stated == Rate{}:
 		return need.Times(drainGain)
+	case p.wary():
+		return Rate{max(blindBurst*p.capacity().Bits, leastGain*max(need.Bits, p.playing.Bits)), math.Inf(1)}
 	}
 	return Rate{math.Inf(1), math.Inf(1)}
+}
+
+func (p *path) nextPace(s *Sample, need Rate, behind bool) Rate {
+	if p.shaper.bounds(p.present) && p.pacer.queued < Interval/2 { // a probe would only draw on its bucket
+		return p.shaper.bound(p.present, p.capacity().Times(near)).Times(cruiseGain)
+	}
+	c := p.forPace()
+	pace := p.pacer.next(c, s.rate().Plus(p.requests.latest), need, behind)
+	// Lower layers have more packets for their bits. Those are not held back for a limit that only larger packets have run into.
+	smaller := p.cutWith.Packets*need.Bits*outrunBy <= need.Packets*p.cutWith.Bits && need.Bits*c.Packets*outrunBy < need.Packets*c.Bits
+	if smaller && !p.requests.crowd(c) {
+		pace.Packets *= max(min(leastGain*need.Packets/c.Packets, near), 1)
+	}
+	return pace
 }
 
 // rate returns the least at which the path must run, for all that was sent before a slot to have passed it by some time.
@@ -170,6 +211,7 @@ type reading struct {
 	delivered, offered Rate // at best; and had the waits been only noise
 	timed, queued      int
 	first, last        int64
+	strained           bool // some trains that left together all waited a little
 }
 
 // read measures the slots from one up to another. Receivers that read late together make waits too, but whatever was sent.
@@ -186,6 +228,8 @@ func (p *path) read(from, to int64) (r reading) {
 		if lately.loss() <= heavyLoss {
 			p.links.measureScatter(p.slot(n))
 		}
+		// A very short queue is full before anything has waited for long.
+		spilt := w.wait >= fullQueue/2+scatterTimes*p.links.scatter && p.slot(n).missing > strayLoss && p.slot(n).loss() > heavyLoss+p.links.loss
 		own := w.wait >= leastQueue && p.links.explainWait(&p.history, n)
 		if !overstates {
 			r.delivered = r.delivered.atLeast(p.rate(n, w.leftAt()))
@@ -197,7 +241,8 @@ func (p *path) read(from, to int64) (r reading) {
 		if own {
 			continue
 		}
-		if r.timed, r.last = r.timed+1, n; w.wait >= leastQueue {
+		r.strained = r.strained || w.wait >= fullQueue && p.slot(n).timed > 1
+		if r.timed, r.last = r.timed+1, n; w.wait >= leastQueue || spilt {
 			r.queued, r.first = r.queued+1, cmp.Or(r.first, n)
 		}
 	}
@@ -242,6 +287,7 @@ func (p *path) judge(from, to int64) {
 	arrived := lately.received > lately.sent.Packets/2 && !p.links.lossy(lately)
 	silent := heeded && p.vote.standing && lately.timed < min(leastTrains, lately.trains/silentShare) && !arrived
 	lossy, slow := p.links.beyondUsual(r, t)
+	p.pattern.note(startOf(from), r.queued > r.timed/2 || (r.queued > 0 || r.strained || lossy) && p.vote.standing)
 	if lossy && t.lost > strayLoss {
 		p.lossAt = to
 	}
@@ -263,6 +309,9 @@ func (p *path) judge(from, to int64) {
 	if (r.queued > 0 || lossy && t.lost > strayLoss) && to-p.noiseAt > round && p.nears(r.delivered) {
 		p.queuedAt = to
 	}
+	if (r.strained || lossy && t.lost > strayLoss) && to-p.noiseAt > round && p.nears(r.delivered) {
+		p.strainedAt = to
+	}
 	if outrun && !p.limited() {
 		p.findLimit()
 		p.pacer = pacer{unsure: true} // a short burst understates the path
@@ -271,7 +320,9 @@ func (p *path) judge(from, to int64) {
 	if outrun || (p.vote.bursts || p.vote.timed) && (atPace || p.nears(r.delivered)) && (r.queued > 0 || lossy) {
 		p.fullAt = to
 		p.doubt.filled(c.atMost(r.delivered.atLeast(mean)))
-		p.pacer.rest(c)
+		if outrun || lossy || !p.pacer.awaitsBurst() || p.requests.crowd(c) { // or a few viewers' own queues could put every probe off
+			p.pacer.rest(c)
+		}
 	} else {
 		p.doubt.passed = p.doubt.passed.atLeast(r.delivered)
 	}
@@ -295,6 +346,7 @@ func (p *path) judge(from, to int64) {
 		p.queue, p.calmAt = standingQueue{}, max(startOf(from).Add(-time.Second), min(p.firstAt, startOf(to+window)))
 	}
 
+	p.followDrops(to, lossy && t.missing > strayLoss)
 	if p.policer.add(t); to%slotsIn(group) == 0 {
 		p.endGroup(to)
 		p.shaper.endGroup(p.policer.mean / Interval.Seconds())

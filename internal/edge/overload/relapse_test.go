@@ -14,7 +14,7 @@ func TestAPathIsHeldThatOverflowsAtTheSameRateAfterOnlyItsBitsHaveRisen(t *testi
 		"the same rate": {Rate{19.5e6, 3150}, true},
 		"a wider path":  {Rate{26e6, 3150}, false},
 	} {
-		s := shaper{left: Rate{19.6e6, 3700}}
+		s := shaper{past: past{left: Rate{19.6e6, 3700}}}
 		if s.overflowed(at, c.served, Rate{27.9e6, 3200}); s.holds(at) != c.held {
 			t.Errorf("%s: it is held for %v", name, s.hold)
 		}

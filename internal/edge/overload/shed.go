@@ -23,7 +23,7 @@ func (c *Controller) shed(now mono.Time, s *Sample, lowest load, t *totals) int 
 	} else {
 		c.unfit = max(c.unfit-s.Span, 0)
 	}
-	if c.unfit < group {
+	if c.unfit < group || lowest[processor] <= shedLimit[processor] && c.path.mayFit(t.lowest) {
 		return 0
 	}
 	c.unfit = 0

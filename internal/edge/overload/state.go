@@ -22,12 +22,12 @@ func (p *path) findLimit() {
 // enforceLimit notes that there are enough viewers to trust a limit that has been found.
 func (p *path) enforceLimit() {
 	if p.state == limitFound {
-		p.state = limitEnforced
+		p.state, p.enforcedAt = limitEnforced, p.present
 	}
 }
 
 // liftLimit notes that a limit has lapsed or been disproved.
-func (p *path) liftLimit() { p.state = open }
+func (p *path) liftLimit() { p.state, p.attested, p.cutWith = open, false, Rate{} }
 
 func (p *path) limited() bool { return p.state != open }
 

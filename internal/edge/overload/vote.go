@@ -20,10 +20,11 @@ const (
 type vote struct {
 	standing bool // a queue, loss or overdue feedback, just now
 	bursts   bool // the same, in the last few groups
+	many     bool // enough of them have for the bottleneck to count as the edge's
 	timed    bool // they report their arrivals, so a limit that they ran into may be kept on what the quickest of them say
 }
 
-// countVotes takes the voters for so many at least.
+// countVotes takes the voters for fewViewers at least, and for a quorum where it is asked whether they are many.
 func countVotes(now mono.Time, viewers []Viewer, quorum int) vote {
 	var playing, standing, bursts, timed int
 	for i := range viewers {
@@ -40,8 +41,8 @@ func countVotes(now mono.Time, viewers []Viewer, quorum int) vote {
 			}
 		}
 	}
-	half := max(playing, quorum) / 2
-	return vote{standing: standing > half, bursts: bursts > half, timed: timed > playing/2}
+	half := max(playing, min(quorum, fewViewers)) / 2
+	return vote{standing: standing > half, bursts: bursts > half, many: bursts > quorum/2, timed: timed > playing/2}
 }
 
 // Lossy reports whether a share of packets lost is more than noise.

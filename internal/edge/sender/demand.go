@@ -191,7 +191,7 @@ func (tx *Sender) Sample(playing bool) overload.Viewer {
 	sample := overload.Viewer{
 		Since: a.Since, Moved: a.Moved, Fresh: a.Fresh, Stays: a.Stays, Playing: playing, Migrating: d.migrating.Load(),
 		Keyframe: float64(8 * d.keyframe.Load()), Sending: d.sending.Load(), Steps: d.lowered(), Surcharge: float64(d.surcharge.Load()),
-		Timed: tx.receiver.timed.Load(), Troubled: mono.Time(tx.receiver.troubledAt.Load()),
+		Timed: tx.receiver.timed.Load(), Troubled: mono.Time(tx.receiver.troubledAt.Load()), Member: &tx.receiver.member,
 	}
 	for steps := range sample.Demand {
 		sample.Demand[steps] = d.mean.taken[steps].Load()

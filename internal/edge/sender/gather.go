@@ -24,7 +24,7 @@ const (
 // then a hungry stream's, then a starved one's. Otherwise the main picture goes last,
 // so that its keyframes hold up nothing else.
 func (tx *Sender) gather(now mono.Time) {
-	batch, limit, main := &tx.shard.batch, tx.link.Allowance(now), tx.main()
+	batch, limit, main := &tx.shard.batch, min(tx.link.Allowance(now), tx.receiver.member.Allowance(now)), tx.main()
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		if s.listening || s.videoRests || s.paused {
@@ -37,7 +37,7 @@ func (tx *Sender) gather(now mono.Time) {
 			tx.openStream(now, s, limit)
 		}
 		if len(s.asked) > 0 {
-			tx.resendQueued(now, s, tx.link.RepairAllowance(now))
+			tx.resendQueued(now, s, tx.repairAllowance(now))
 		}
 		tx.sendCopies(now, s, limit)
 		tx.sendSkips(now, s)
@@ -67,7 +67,7 @@ func (tx *Sender) gather(now mono.Time) {
 		s = tx.starved(now)
 	}
 	tx.gatherVideo(now, main, limit)
-	batch.Probe(&main.video, tx.link.ProbePadding(now, batch.Bytes()))
+	batch.Probe(&main.video, min(tx.link.ProbePadding(now, batch.Bytes()), limit-batch.Bytes()))
 }
 
 // gatherVideo gathers the frames that are due, the main picture's last, and then any packet that should be sent twice.

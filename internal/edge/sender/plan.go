@@ -82,6 +82,7 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 		lowered = overload.Bottom
 	}
 	tx.repairs.unheard = limits.Unheard
+	lowered = max(lowered, tx.receiver.member.Lowered())
 	yields := now.Sub(tx.arrival.Since) < yieldFor && tx.shared.JoinsWait(now)
 	for i := range tx.streams {
 		s := &tx.streams[i]

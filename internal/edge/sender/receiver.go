@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/egress"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -35,16 +36,43 @@ type receiver struct {
 	overload.Receiver
 	conn     *transport.Conn
 	feedback *overload.Feedback
+	member   overload.Member
 
 	// These are the viewer's vote, which the control loop reads.
 	timed      atomic.Bool
 	troubledAt atomic.Int64
 }
 
-func (r *receiver) sent(numbered int) {
-	if r.conn != nil && numbered > 0 && !r.onTCP() {
+func (r *receiver) sent(now mono.Time, sent egress.Sent) {
+	if r.conn == nil || r.onTCP() {
+		return
+	}
+	if sent.Numbered > 0 {
 		r.feedback.Sent()
 	}
+	r.feedback.Charge(now, &r.member, sent.Bytes+transport.WireOverhead*max(sent.Numbered, sent.Fresh))
+}
+
+// takeTurn ends a tick. If the viewer's media is waiting only for its group's bottleneck, it returns when its turn comes, and otherwise Never.
+func (tx *Sender) takeTurn(now mono.Time) mono.Time {
+	if m := &tx.receiver.member; m.Paced() {
+		return m.EndTick(now, tx.link.Allowance(now) > 0 && tx.hasMore(now))
+	}
+	return mono.Never
+}
+
+func (tx *Sender) hasMore(now mono.Time) bool {
+	for i := range tx.streams {
+		if s := &tx.streams[i]; !s.video.Idle() || len(s.asked) > 0 || !s.suspended() && (s.frames.Waited(now) > 0 || s.frames.CatchUpRate() > 0) {
+			return true
+		}
+	}
+	return false
+}
+
+// repairAllowance returns the bytes that may be resent now.
+func (tx *Sender) repairAllowance(now mono.Time) int {
+	return min(tx.link.RepairAllowance(now), tx.receiver.member.Allowance(now))
 }
 
 func (r *receiver) Delivered(sentAt mono.Time, received, lost int, wait time.Duration) {

@@ -55,7 +55,7 @@ func (b *repairBudget) earn(packets int, most repairBudget) {
 
 // repair gathers the packets that a NACK names, and queues those for which the link has no room yet.
 func (tx *Sender) repair(now mono.Time, s *stream, nacks []byte) {
-	tx.repairUpTo(now, s, nacks, tx.link.RepairAllowance(now))
+	tx.repairUpTo(now, s, nacks, tx.repairAllowance(now))
 }
 
 // repairUpTo gathers so many bytes at most. The rest goes with the viewer's next ticks: refused, it would be asked

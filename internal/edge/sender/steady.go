@@ -23,7 +23,7 @@ func (tx *Sender) Steady(now mono.Time, conn *transport.Conn) bool {
 	if !calmEdge || now.Sub(tx.progress.planned) >= steadyFor || now.Sub(min(tx.progress.sent, conn.Heard())) >= steadyWithin {
 		return false
 	}
-	if tx.progress.stopping || tx.demand.lowered() > 0 || !tx.progress.started || !tx.link.Roomy(now) || conn.OnTCP() {
+	if tx.progress.stopping || tx.demand.lowered() > 0 || !tx.progress.started || !tx.link.Roomy(now) || conn.OnTCP() || tx.receiver.member.Paced() {
 		return false
 	}
 	for i := range tx.streams {

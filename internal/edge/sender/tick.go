@@ -56,6 +56,9 @@ func (tx *Sender) YieldsTick(now mono.Time, conn *transport.Conn) bool {
 func (tx *Sender) EndTick(now mono.Time, conn *transport.Conn, tick time.Duration) mono.Time {
 	tx.shard.ticks.Add(1)
 	interval, urgency := tx.nextTick(now, tick)
+	if turnAt := tx.takeTurn(now); turnAt < now.Add(interval) {
+		interval = max(turnAt.Sub(now), time.Millisecond)
+	}
 	conn.SetUrgency(urgency)
 	return now.Add(interval - tx.progress.queued)
 }
@@ -83,7 +86,7 @@ func (tx *Sender) send(now mono.Time, conn outlet) {
 	if sent.SmallHead {
 		tx.link.SentSmallHead(sent.First)
 	}
-	tx.receiver.sent(sent.Numbered)
+	tx.receiver.sent(now, sent)
 	tx.quality.unreported += sent.Fresh
 	tx.quality.bytes += int64(sent.Bytes)
 	tx.repairs.budget.earn(sent.Fresh, mostRepairs)

@@ -31,7 +31,7 @@ type Config struct {
 	Shards      int            // one per core if zero
 	Unsegmented bool           // send packet by packet, even if the kernel takes trains
 	Card        *xdp.Card      // if it is set, RTP leaves by its rings where it can; it must outlive the endpoint
-	TrueSizes   bool           // the path's packets have a stated limit of their own, so LeastCharge does not apply
+	TrueSizes   bool           // the path's packets have a limit of their own, stated or learnt, so LeastCharge does not apply
 	PoolsSizes  bool           // its bitrate is stated, so LeastCharge applies to the mean of a few datagrams, and not to each
 	Spool       bool           // a shard that is behind keeps datagrams in memory; for a port that has only senders
 	NewID       func() string  // makes a session's ID; rand.Text if nil

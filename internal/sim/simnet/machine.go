@@ -10,6 +10,8 @@ import (
 
 // Machine is one process on a machine of one core. It implements host.Machine.
 type Machine struct {
+	Behind []*Bottleneck // on the way to it
+
 	network         *Network
 	addr            netip.Addr
 	costs           Costs

@@ -66,3 +66,19 @@ func serve(freeAt *mono.Time, now mono.Time, amount, rate float64) mono.Time {
 	*freeAt = max(*freeAt, now).Add(time.Duration(amount / rate * float64(time.Second)))
 	return *freeAt
 }
+
+// Bottleneck is a queue on the way to one machine or several.
+type Bottleneck struct {
+	Usage
+	path path
+}
+
+// NewBottleneck returns one with the rate and the queue of a path.
+func NewBottleneck(p Path) *Bottleneck {
+	b := &Bottleneck{}
+	b.path = path{Path: p, usage: &b.Usage}
+	return b
+}
+
+// SetPath changes its rate and its queue.
+func (b *Bottleneck) SetPath(p Path) { b.path.Path = p }

@@ -1,0 +1,68 @@
+package overload
+
+import "math"
+
+// blindBurst is how many times faster than a path has been seen to pass them bursts may leave, once it has shown signs of a limit.
+const blindBurst = 1.5
+
+// settled reports whether a limit has stood for a while, and no crowd's requests add to the traffic.
+func (p *path) settled() bool {
+	return p.enforced() && p.present-max(p.cutAt, p.enforcedAt) > slotsIn(2*group) && !p.requests.crowd(p.capacity()) && !p.fellBelowItsLoad()
+}
+
+// forPace returns the capacity, and what a settled one lacks of the path's rate: only probes show that, and they are given slack.
+// Bits are also measured by keyframes, which last longer.
+func (p *path) forPace() Rate {
+	const lack = float64(slack) / float64(Interval)
+	c := p.capacity()
+	if !p.settled() {
+		return c
+	}
+	return Rate{c.Bits * (1 + lack/2), c.Packets * (1 + lack)}
+}
+
+// beyondSeats returns how much more of a learnt path goes to layers than to seats. Layers can be taken back, so they may fill it as they would a stated one.
+func (c *Controller) beyondSeats(capacity Rate) load {
+	if !c.path.settled() {
+		return load{}
+	}
+	pace := c.path.forPace().Times(cruiseGain * (c.queue.fill() - fillStep))
+	more := load{bits: max(pace.Bits/c.path.capacity().Bits-admitLimit[bits], 0), packets: max(pace.Packets/c.path.capacity().Packets-admitLimit[packets], 0)}
+	if capacity.Bits < c.path.capacity().Bits {
+		more[bits] = 0
+	}
+	if capacity.Packets < c.path.capacity().Packets {
+		more[packets] = 0
+	}
+	return more
+}
+
+// wary reports whether viewers want more than the path has been seen to pass, although most have had trouble with its fastest bursts.
+func (p *path) wary() bool {
+	strained := p.strainedAt > 0 && p.present-p.strainedAt < slotsIn(group+standingVote) && p.vote.bursts && p.present-p.soundFrom >= slotsIn(group)
+	return strained && !p.limited() && p.stated == Rate{} && p.wanted.Bits > p.capacity().Bits && !p.requests.crowd(p.capacity())
+}
+
+// forLayers returns a rate that bounds the layers although it costs no seat, or zero.
+// They all rise at one keyframe, so a path that has shown signs of a limit is not left to find it then.
+func (p *path) forLayers() Rate {
+	switch {
+	case p.provisional:
+		return p.capacity()
+	case p.wary():
+		return Rate{near * max(p.capacity().Bits, p.playing.Bits), math.Inf(1)}
+	}
+	return Rate{}
+}
+
+// boundLayers takes away the layers that do not fit a rate beside some other traffic.
+func (c *Controller) boundLayers(viewers []Viewer, rate, other Rate) {
+	p := c.pathPrices(rate)
+	for i := range viewers {
+		viewers[i].otherSteps = viewers[i].Steps
+	}
+	p.allocate(viewers, c.had, budget{used: p.ofTraffic(c.path.lowest.Plus(other)), raiseTo: p.admit(), seatBits: math.Inf(1)})
+	for i := range viewers {
+		viewers[i].Steps = max(viewers[i].Steps, viewers[i].otherSteps)
+	}
+}
