@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/lab/bench/card"
 	"spillway.example/spillway/lab/run"
 )
@@ -42,10 +45,14 @@ func TestFramesAreVerifiedThroughTheCard(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, r := range []runSpec{stream.overCard(), stream.overCard().withoutOffload().on(baseline)} {
+	withRings := filepath.Join(t.TempDir(), "spillway")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-tags", "standin", "-o", withRings, launch.Program).CombinedOutput(); err != nil {
+		t.Fatalf("%v %s", err, output)
+	}
+	for r, server := range map[runSpec]string{stream.overCard(): binary, stream.overCard().withoutOffload().on(baseline): binary, stream.overRing(): withRings} {
 		t.Run(r.path(), func(t *testing.T) {
 			t.Parallel()
-			b := &bench{Options{Scale: 0.002, Duration: 4 * time.Second, Report: t.TempDir(), Baseline: binary}, Programs{Server: binary, Lab: os.Args[0]}}
+			b := &bench{Options{Scale: 0.002, Duration: 4 * time.Second, Report: t.TempDir(), Baseline: binary}, Programs{Server: server, Lab: os.Args[0]}}
 			if trial := b.try(t.Context(), r, 0); trial.Figures["viewers"] != 5 || trial.Figures["no_picture"] > 0 || trial.Figures["verified_gbit"] == 0 {
 				t.Errorf("%v: %v", trial, trial.Figures)
 			}
