@@ -140,7 +140,8 @@ var extras = []row{
 		costOf(busy.overRing()), costOf(busy.overCard()), read("ratio", busy.overRing(), "viewer_cost", Times).against(busy.overCard()),
 	}},
 	{name: "surge-ring", about: "One edge core in a surge, on the stand-in for a zero-copy ring", cells: carriedCells(survivor.sized(2500, 0).overRing(), 2500)},
-	{name: "surge-card-off", about: "The same on the stand-in card without offload", cells: carriedCells(survivor.sized(600, 0).overCard().withoutOffload(), 600)},
+	{name: "surge-card", about: "The same on the stand-in card", cells: carriedCells(survivor.overCard(), 1250)},
+	{name: "surge-card-off", about: "The same without offload", cells: carriedCells(survivor.sized(600, 0).overCard().withoutOffload(), 600)},
 	{name: "headline-ring", about: "The headline on the stand-in for a zero-copy ring", cells: carriedCells(tidewater.sized(10000, 0).overRing(), 2000)},
 	{name: "headline-card-off", about: "The headline on the stand-in card without offload", cells: carriedCells(tidewater.sized(2400, 0).overCard().withoutOffload(), 480)},
 	{name: "relay", about: "Children per core used by a relay, each taking all layers of the four Tidewater streams", cells: []cell{
