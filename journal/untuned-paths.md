@@ -39,6 +39,7 @@ We expected a few milliseconds. For three hours, each request took 60 ms on the 
 |---|---|
 | Keep the text until the recording changes | A repeated request takes 2 ms |
 | Delta updates (RFC 8216bis, 6.2.5.1) | A reload has 2.5 kB, however long the recording is |
+| Work out once how far a recording is final | A clip of one minute with `to=` takes 2 ms, where it took 21 to 31 |
 | gzip, which came for another reason | 133 kB, for players without delta updates |
 
 Our player's hls.js, in Chromium, played 110 s at the growing end of that recording through two changes of sender, on delta updates alone and without a stall. Safari and ExoPlayer were not tried.

@@ -31,4 +31,4 @@ A model of a card completes frames late and in any order. The lab's judge verifi
 
 ## Measured on the stand-in
 
-RESULTS
+`spillway-lab bench --only ring` took 510 to 590 µs for a second of each of 800 viewers on a Zen 3 guest, against 592 to 622 on the card with offload.

@@ -21,13 +21,22 @@ func (r *Recording) Between(from, to time.Time) *Recording {
 
 // IsFinalUntil reports whether a replay that ends at a time has all its entries.
 func (r *Recording) IsFinalUntil(to time.Time) bool {
+	final := r.final()
+	return !final.IsZero() && !final.Before(to)
+}
+
+// findFinal returns the time until which every rendition has its entries, or zero if one has none.
+func (r *Recording) findFinal() time.Time {
+	final := never
 	for rendition := range hls.Renditions {
 		entries := r.listing(rendition, false)
-		if n := len(entries) - 1; n < 0 || hls.Time(entries[n].end-entries[n].ahead-maxEntry).Before(to) {
-			return false
+		if len(entries) == 0 {
+			return time.Time{}
 		}
+		last := entries[len(entries)-1]
+		final = min(final, last.end-last.ahead-maxEntry)
 	}
-	return true
+	return hls.Time(final)
 }
 
 func (r *Recording) isAfter(timeOfDay media.Position) bool {

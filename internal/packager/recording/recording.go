@@ -25,8 +25,9 @@ type Recording struct {
 
 	withoutStills bool
 
-	whole func() []scene // of all that can be played
-	part  func() []scene // of that between from and to
+	whole func() []scene   // of all that can be played
+	part  func() []scene   // of that between from and to
+	final func() time.Time // see findFinal
 }
 
 // scene is a span with what an export has of it.
@@ -41,7 +42,7 @@ func newRecording(p place, c *contents) *Recording {
 	for i, t := range c.takes {
 		r.takes[i] = *t // the writer only appends to its slices
 	}
-	r.whole = sync.OnceValue(r.scenes)
+	r.whole, r.final = sync.OnceValue(r.scenes), sync.OnceValue(r.findFinal)
 	r.part = r.whole
 	return r
 }
