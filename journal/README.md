@@ -19,6 +19,9 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Several codecs in one stream](several-codecs.md)
 - [AV1](av1.md)
 - [H.265](h265.md)
+- [Converting a feed only when it needs that](converting-on-need.md)
+- [Gateways in the fleet's view, without a secret](gateways-in-the-fleet.md)
+- [Following Apple's rules without an Apple device](apples-rules.md)
 - [The last flight of an encoder's handshake](last-flight.md)
 - [When a publisher gives its origin up](publishing-again.md)
 - [What is taken from an offer](offers.md)

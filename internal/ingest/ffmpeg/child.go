@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -20,6 +21,8 @@ const (
 	queuePackets = 1024
 	// clockStart is the time that a child's first packet is given. Encoders stamp their first output a little earlier, and that must not be negative.
 	clockStart = 10 * time.Second
+	// videoNiceness has a machine that is short of cores slow its conversions of video, and not the audio or the feeds that pass untouched.
+	videoNiceness = 10
 	// complaintBytes is how much of the end of ffmpeg's error output is kept.
 	complaintBytes = 400
 )
@@ -46,6 +49,7 @@ func startChild(program Program, job Job, opening []feed.Packet, emit func(outpu
 	c.reached.Store(int64(first - clockStart))
 	cmd, complaints := program.command(ctx, job.arguments()), new(tail)
 	cmd.Stderr, cmd.WaitDelay = complaints, time.Second
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: job.video != ""}                                                          // a priority reaches all of its threads only by its group
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "SPILLWAY_") }) // some are secrets
 	cmd.Env = append(cmd.Env, "SVT_LOG=1")                                                                                    // or its banner would fill the complaints
 	var pumps sync.WaitGroup
@@ -67,6 +71,9 @@ func startChild(program Program, job Job, opening []feed.Packet, emit func(outpu
 	if err != nil {
 		kill()
 		return nil, err
+	}
+	if job.video != "" {
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, videoNiceness) // it fails only if the child has gone, or is nicer already
 	}
 	pumps.Go(func() { c.writeInput(ctx, job.video, opening, job.newWriter(stdin)) })
 	go func() {
