@@ -20,7 +20,7 @@ The simulation has no real UDP sockets, and so no relay. Its doors still use `Se
 
 ## Who is told
 
-A browser connects to every TURN server that it is given, at every join. Telling all would double a door's handshakes, for the few who need it. So a browser is told once a session has come to nothing, which its ticket shows, and the ticket then remembers that. The first picture behind such a firewall took 2.0, 2.1 and 2.3 s in `firewall.test.js`, on loopback, of which 1 s is the attempt that fails.
+A browser connects to every TURN server that it is given, at every join. Telling all would double a door's handshakes, for the few who need it. So a browser is told once a session has come to nothing, which its ticket shows, and the ticket then remembers that. The first picture behind such a firewall took 2.0 to 2.8 s in 13 runs of `firewall.test.js`, on loopback, of which 1 s is the attempt that fails.
 
 ## Where it may send
 

@@ -18,3 +18,5 @@
 **Left out.** Instance roles, which could not be tested here. `--record-for`, which would need every object's age. Reading ahead in `export`, which takes a round trip to the store for each segment.
 
 **A wrong guess.** I took a folder that only the store has for one that the writer could simply add to. It synced a directory that did not exist, for ever. `TestARecordingIsAnnouncedOnceAndThenLivesInTheStoreAlone` found that.
+
+**Timed once,** against SeaweedFS on loopback, with both on three cores of a busy Xeon (family 6, model 207). Three hours in 10,800 small segments, 52 MB in all, left the spool in 21 s, as after an outage. A packager with an empty spool opened that recording in 0.47 s, and `export` read it in 12 s.
