@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -63,13 +64,18 @@ func (t *trial) hasRoom(d demand, outOfReach func(edge string) bool) bool {
 	}
 	meanwhile := d.Widen(seatNews, 0).Within(lately.Widen(-release, 0))
 	free, justFreed := int64(healthy)*seats, int64(0)
-	for edge, taken := range t.holdings.byEdge {
+	edges := slices.DeleteFunc(slices.Collect(maps.Keys(t.holdings.byEdge)), func(edge string) bool {
+		return down[edge] || d.reach != nil && !slices.Contains(d.reach, edge)
+	})
+	ample := d.reserved + max(int64(hiddenSeats*float64(free)), 1)
+	for i, edge := range edges {
 		switch {
-		case down[edge], d.reach != nil && !slices.Contains(d.reach, edge):
+		case free-int64(len(edges)-i)*seats > ample: // even if the rest were all full
+			return true
 		case outOfReach(edge), t.exhausted(edge, d.limit, lately):
 			free -= seats
 		default:
-			fullest := min(seats, taken.peak(meanwhile))
+			fullest := min(seats, t.holdings.byEdge[edge].peak(meanwhile))
 			free -= fullest
 			justFreed += min(seats, t.holdings.lingering[edge].peak(meanwhile)) - fullest
 		}
