@@ -44,7 +44,8 @@ func (s Stream[Request, Reply]) Handle(e *Endpoint, handler func(context.Context
 		ctx, cancel := context.WithCancel(serving)
 		defer cancel()
 		p := newPipe(ctx, e, conn.(*tls.Conn))
-		_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+streamProtocol+"\r\n\r\n")
+		p.echoes = true
+		_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+streamProtocol+"\r\n"+nudgesHeader+": 1\r\n\r\n")
 		for err == nil {
 			var request Request
 			if err = errors.Join(conn.SetDeadline(time.Now().Add(streamIdleLimit)), p.receive(&request)); err == nil {
@@ -66,7 +67,9 @@ func (s Stream[Request, Reply]) Dial(ctx context.Context, e *Endpoint, node stri
 	}
 	return func(request Request) (reply Reply, err error) {
 		if err = p.send(request); err == nil {
+			answered := p.nudger.await()
 			err = p.receive(&reply)
+			answered()
 		}
 		return reply, err
 	}, nil
@@ -114,6 +117,9 @@ func (e *Endpoint) upgrade(ctx context.Context, node, path string) (*pipe, error
 	if response.Body.Close(); response.StatusCode != http.StatusSwitchingProtocols {
 		return nil, errors.New(response.Status)
 	}
+	if response.Header.Get(nudgesHeader) != "" {
+		p.nudger = newNudger(p.nudge)
+	}
 	return p, nil
 }
 
@@ -122,7 +128,9 @@ type pipe struct {
 	endpoint *Endpoint
 	conn     *tls.Conn
 	reader   *bufio.Reader
-	verified *keyed // the secrets under which the peer was last accepted
+	verified *keyed  // the secrets under which the peer was last accepted
+	nudger   *nudger // at the caller's end, unless the other would not understand it
+	echoes   bool    // this is the other end
 
 	// These are kept between messages, because new ones must look up how to code each type.
 	encoder     *codec.Encoder
@@ -158,12 +166,28 @@ func (p *pipe) send(message any) error {
 	return err
 }
 
+// nudge sends an empty message. If that fails, so does the next read.
+func (p *pipe) nudge() { _, _ = p.conn.Write(make([]byte, lengthSize)) }
+
+// nextSize returns the size of the next message that is not a nudge.
+func (p *pipe) nextSize() (uint32, error) {
+	for {
+		var length [lengthSize]byte
+		_, err := io.ReadFull(p.reader, length[:])
+		if size := binary.BigEndian.Uint32(length[:]); size > 0 || err != nil {
+			return size, err
+		}
+		if p.echoes {
+			p.nudge()
+		}
+	}
+}
+
 func (p *pipe) receive(message any) error {
-	var length [lengthSize]byte
-	if _, err := io.ReadFull(p.reader, length[:]); err != nil {
+	size, err := p.nextSize()
+	if err != nil {
 		return err
 	}
-	size := binary.BigEndian.Uint32(length[:])
 	if size > maxStreamMessage {
 		return fmt.Errorf("a message has over %d bytes", maxStreamMessage)
 	}
