@@ -31,6 +31,8 @@ Decoding alone was more than that core had. Smaller pictures do not help then, a
 
 **The bitrate is the encoder's own, if RTMP's metadata states it.** The fleet was sized for that. Measuring it would take a group, and changing it then a new ffmpeg.
 
+**HEVC both passes and is converted.** Left alone, it is refused to every browser that lacks it, which is all of those here. Replaced, it would lose the bits that it saves the others.
+
 **Short keys and ports.** An encoder without a stream id gets a port, which needs a passphrase since nothing else would guard it. A short key stands for a token, and so must have 12 characters. The token stays on the gateway, and the fleet still judges it.
 
 ## A wrong guess
@@ -39,7 +41,7 @@ The interval of slides was believed to reach x264. A new child's state had dropp
 
 ## What is left
 
-- HEVC and AV1 without a flaw pass untouched, though many browsers lack HEVC. An H.264 layer beside them would cost every such feed a core or more. The log warns, and `--ladder` makes one.
+- AV1, and HEVC in several tracks, get no H.264 beside them. The log warns, and `--ladder` makes some.
 - A conversion lasts until the encoder reconnects, even if its keyframes become regular.
 - A loss costs the rest of the source's group, which is up to 8 s with OBS.
 - Several video tracks are converted one by one. Their keyframes part if only one's ffmpeg is replaced.

@@ -58,9 +58,9 @@ func (c *demoCommand) Run(ctx context.Context, log logFlags, lines *logqueue.Que
 	for _, packager := range fleet.Role("packager") {
 		fmt.Printf("  HLS:    %s/hls/%s/%s/index.m3u8\n", packager.HTTP, demoBroadcast, cast[0].Stream)
 	}
-	fmt.Printf("\nAdd a stream of your own from OBS, with B-frames off:\n  Server:      %s/%s/obs\n  Stream key:  %s\n", gateway.URLs()[0], demoBroadcast, fleet.PublishToken)
+	fmt.Printf("\nAdd a stream of your own from OBS:\n  Server:      %s/%s/obs\n  Stream key:  %s\n", gateway.URLs()[0], demoBroadcast, fleet.PublishToken)
 	if gateway.NoAAC() != nil {
-		fmt.Println("  OBS's audio has to be converted, so first install ffmpeg and start the demo again.")
+		fmt.Println("  What OBS sends has to be converted, so first install ffmpeg and start the demo again.")
 	}
 	fmt.Println("\nKill an edge and its viewers move:")
 	for _, edge := range fleet.Role("edge") {

@@ -181,3 +181,20 @@ func TestIngestSaysWhenItsFFmpegKeepsFailing(t *testing.T) {
 	run(t, startGateway(t, door(), "--ffmpeg", broken).ffmpeg("rtmp", target(t), liveInputs+usualX264+"-g 30 -c:a aac"))
 	awaitFeed(t, streamOf(t), status.FeedImpaired, "out of memory")
 }
+
+func TestIngestAddsH264ToHEVC(t *testing.T) {
+	t.Parallel()
+	publish(t, startGateway(t, door()).ffmpeg("rtmp", target(t), liveInputs+liveH265+"-c:a aac"))
+	wantHeights(t, 180, 180)
+	decode(t, secondIn(t, join(t), "H264"))
+	decode(t, secondIn(t, joinWithAnyCodec(t), "H265"))
+	if sender := senderOf(t); len(sender.Warnings) > 0 {
+		t.Errorf("the operator sees %+v", sender)
+	}
+	t.Run("hevc-with-rare-keyframes", func(t *testing.T) {
+		publish(t, startGateway(t, door()).ffmpeg("rtmp", target(t), liveInputs+liveH265+"-g 9999 -c:a aac"))
+		awaitFeed(t, streamOf(t), status.FeedConverting, "has keyframes over 3s apart")
+		wantHeights(t, 180)
+		decode(t, secondIn(t, joinWithAnyCodec(t), "H264"))
+	})
+}

@@ -37,15 +37,16 @@ import (
 func BenchmarkIngest(b *testing.B) {
 	const length = 15 * time.Second
 	for _, c := range []struct {
-		fps   int
-		audio string
-	}{{60, "libopus"}, {60, "aac"}, {30, "libopus"}} {
+		fps     int
+		audio   string
+		bFrames int // which have the video converted
+	}{{60, "libopus", 0}, {60, "aac", 0}, {30, "libopus", 0}, {30, "libopus", 2}} {
 		clip := sync.OnceValues(func() ([]feeds.Track, []feeds.Packet) {
-			return encode(fmt.Sprintf("-f lavfi -i testsrc2=s=1920x1080:r=%d -f lavfi -i anoisesrc=c=pink -t %v -c:v libx264 -preset superfast -bf 0 -g %d"+
-				" -b:v 8M -maxrate 8M -bufsize 4M -ac 2 -c:a %s", c.fps, length.Seconds(), 2*c.fps, c.audio))
+			return encode(fmt.Sprintf("-f lavfi -i testsrc2=s=1920x1080:r=%d -f lavfi -i anoisesrc=c=pink -t %v -c:v libx264 -preset superfast -bf %d -g %d"+
+				" -b:v 8M -maxrate 8M -bufsize 4M -ac 2 -c:a %s", c.fps, length.Seconds(), c.bFrames, 2*c.fps, c.audio))
 		})
 		for _, scheme := range []string{"rtmp", "srt"} {
-			b.Run(fmt.Sprintf("%s-%dfps-%s", scheme, c.fps, c.audio), func(b *testing.B) {
+			b.Run(fmt.Sprintf("%s-%dfps-%s-bf%d", scheme, c.fps, c.audio, c.bFrames), func(b *testing.B) {
 				tracks, packets := clip()
 				origin := newStopwatch(b)
 				g := startGateway(b, origin.URL)

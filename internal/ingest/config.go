@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"runtime"
 	"strings"
 	"time"
@@ -71,16 +70,6 @@ func (c *Config) complete() error {
 		c.Doors = append(c.Doors, strings.TrimSuffix(door, "/"))
 	}
 	return cmp.Or(checkPriority(c.Priority), checkTrail(c.Trail))
-}
-
-// name tells the gateway from others, also on one machine.
-func (c *Config) name() string {
-	host, _ := os.Hostname() // the address is of use without it
-	address := cmp.Or(c.RTMP, c.RTMPS, c.SRT)
-	if strings.HasPrefix(address, ":") {
-		return host + address
-	}
-	return host + "/" + address
 }
 
 // tools is what the gateway can convert.

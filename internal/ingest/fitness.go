@@ -24,6 +24,7 @@ var (
 	errNoKeyframe = unplayable("has no usable IDR keyframes", "set a keyframe every 2 s, with SPS and PPS, and turn off intra refresh and open GOP")
 
 	errRareKeyframes = &flaw{problem: fmt.Sprintf("has keyframes over %v apart, which slows joins and failovers", longInterval), remedy: "set a keyframe every 2 s", playable: true}
+	errHEVC          = &flaw{problem: "is HEVC, which many browsers cannot play", remedy: "send H.264 beside it"}
 	errWidePixels    = &flaw{problem: "has pixels that are not square, which browsers show in the wrong aspect ratio", remedy: "set the encoder to square pixels", playable: true}
 )
 

@@ -14,7 +14,9 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"os"
 	"runtime/debug"
+	"strings"
 	"sync"
 	"time"
 
@@ -72,7 +74,7 @@ func Start(ctx context.Context, config Config, log *slog.Logger) (*Gateway, erro
 		return nil, err
 	}
 	g := newGateway(config, tools, log)
-	g.shortcuts, g.name = shortcuts, config.name()
+	g.shortcuts = shortcuts
 	err = errors.Join(g.listenRTMP("rtmp", config.RTMP, nil), g.listenRTMP("rtmps", config.RTMPS, config.TLS), g.listenSRT(config, portFeed{listen: config.SRT}))
 	for _, port := range shortcuts.ports {
 		err = errors.Join(err, g.listenSRT(config, port))
@@ -120,7 +122,7 @@ func (g *Gateway) listenRTMP(scheme, address string, secure *tls.Config) error {
 	if err != nil {
 		return fmt.Errorf("--%s: %w", scheme, err)
 	}
-	g.urls = append(g.urls, scheme+"://"+listener.Addr().String())
+	g.listensAt(scheme, listener.Addr())
 	if secure != nil {
 		listener = tls.NewListener(listener, secure)
 	}
@@ -144,12 +146,20 @@ func (g *Gateway) listenSRT(config Config, port portFeed) error {
 	}
 	listener.PicturesProved, listener.Address = config.Ladder == nil, port.address
 	listener.Refused = func(err error) { g.logRefusal(g.log, err) }
-	g.urls = append(g.urls, "srt://"+listener.Addr().String())
+	g.listensAt("srt", listener.Addr())
 	g.acceptAll(listener.Close, func() (net.Addr, handshake, error) {
 		from, answer, err := listener.Next()
 		return from, func(context.Context) (feed.Call, error) { return answer() }, err
 	})
 	return nil
+}
+
+// listensAt notes a port. The first one names the gateway, since a machine may have several.
+func (g *Gateway) listensAt(scheme string, address net.Addr) {
+	if g.urls = append(g.urls, scheme+"://"+address.String()); g.name == "" {
+		host, _ := os.Hostname() // the address is of use without it
+		g.name = host + "/" + strings.TrimPrefix(address.String(), "[::]:")
+	}
 }
 
 // acceptAll serves a listener's callers until the gateway stops.

@@ -32,6 +32,7 @@ type outlet struct {
 	mu      sync.Mutex
 	layers  []media.Codec
 	current *output // nil until setLayers
+	beside  bool    // its only layer is converted into a second
 	closed  bool
 }
 
@@ -41,6 +42,22 @@ func (o *outlet) setLayers(layers []media.Codec) {
 	if o.layers = layers; o.current == nil || len(layers) == 0 {
 		o.fit()
 	}
+}
+
+// setBeside gives a stream of one layer a second in H.264, or takes that away. It reports whether the stream now has it.
+func (o *outlet) setBeside(wanted bool) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.beside = wanted && len(o.layers) == 1
+	return o.beside
+}
+
+// wanted returns the layers that the sessions should have. It is called with mu held.
+func (o *outlet) wanted() []media.Codec {
+	if o.beside && len(o.layers) == 1 {
+		return []media.Codec{o.layers[0], media.H264}
+	}
+	return o.layers
 }
 
 // setCodec changes one layer's codec, unless the stream would then have too many layers in it.
@@ -57,8 +74,8 @@ func (o *outlet) setCodec(layer int, codec media.Codec) bool {
 
 // fit is called with mu held.
 func (o *outlet) fit() {
-	if replaced := o.current; !o.closed && (replaced == nil || !slices.Equal(replaced.layers, o.layers)) {
-		o.current = &output{destination: o.destination, layers: o.layers}
+	if replaced := o.current; !o.closed && (replaced == nil || !slices.Equal(replaced.layers, o.wanted())) {
+		o.current = &output{destination: o.destination, layers: o.wanted()}
 		o.current.start(replaced)
 	}
 }

@@ -72,7 +72,7 @@ func (p *pipeline) setTracks(tracks []feed.Track) error {
 	if err != nil {
 		return err
 	}
-	if len(layers) > 0 && layers[0].Newer() && !slices.Contains(layers, media.H264) {
+	if len(layers) > 0 && layers[0].Newer() && !slices.Contains(layers, media.H264) && !slices.Equal(layers, []media.Codec{media.H265}) {
 		p.main.log.Warn("viewers who lack the feed's codec will be refused; send H.264 beside it, or start the gateway with --ladder", "codecs", media.CodecsOf(layers...).String())
 	}
 	maps.DeleteFunc(p.routes, func(_ int, r *route) bool {
@@ -102,6 +102,9 @@ func (p *pipeline) setTracks(tracks []feed.Track) error {
 		switch {
 		case out == main:
 			for _, r := range routes {
+				if r.makeRoom != nil && len(layers) > 1 {
+					r.makeRoom()
+				}
 				if r.sentAs != 0 {
 					layers[r.layer] = r.sentAs
 				}

@@ -23,6 +23,7 @@ type route struct {
 	out      *outlet
 	sink     sink
 	close    func()      // returns once the route emits nothing more
+	makeRoom func()      // has video give up any layer but its own; nil for audio
 	sentAs   media.Codec // of video that is not in a ladder, once converting has changed that
 	failures rate.Sometimes
 }
@@ -35,7 +36,7 @@ func newRoute(at place, out *outlet, tools tools, notes *notes) (*route, error) 
 	switch job, convertible := ffmpeg.ToOpus(codec); {
 	case at.track.Video:
 		video := newVideoRoute(r, tools, notes)
-		r.sink, r.close = video.write, video.close
+		r.sink, r.close, r.makeRoom = video.write, video.close, video.stopBeside
 	case codec == feed.Opus:
 		r.sink = audioSink(out)
 	case !convertible:

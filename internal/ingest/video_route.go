@@ -53,6 +53,8 @@ type videoRoute struct {
 	sentUntil time.Duration  // the latest PTS that has passed
 	flawed    bool           // a playable flaw has shown since the latest keyframe
 
+	beside *videoRoute // makes H.264 of HEVC that passes, as a second layer
+
 	flaw      *flaw // for which it is converted; nil with a ladder
 	converter *ffmpeg.Converter
 	from      time.Duration // the PTS at which the converter takes over
@@ -126,8 +128,14 @@ func (v *videoRoute) pass(picture feed.Packet) error {
 		v.flawed = true
 		_ = v.mend(errRareKeyframes, picture) // likewise
 	}
+	if v.treatment == passing && v.track.Codec == feed.HEVC && frame != nil && frame.Key && v.beside == nil {
+		v.startBeside(picture)
+	}
 	if v.treatment != converting {
 		v.send(picture, frame)
+	}
+	if v.beside != nil && v.beside.write(picture) != nil {
+		v.stopBeside()
 	}
 	return err
 }
@@ -170,6 +178,10 @@ func (v *videoRoute) mend(f *flaw, latest feed.Packet) error {
 
 // admit gives a conversion its cores and its layer, or returns why it cannot. Only unplayable video is made smaller to fit.
 func (v *videoRoute) admit(f *flaw) error {
+	if f.playable && v.beside != nil && v.beside.lines < v.survey.height() {
+		return errNoCores
+	}
+	v.stopBeside()
 	switch _, readable := ffmpeg.DefaultLadder.From(v.track.Codec); {
 	case !readable:
 		return errNoDecoder
@@ -179,7 +191,7 @@ func (v *videoRoute) admit(f *flaw) error {
 		return errTooSlow
 	case !v.claim(!f.playable):
 		return errNoCores
-	case !v.out.setCodec(v.layer, media.H264):
+	case f != errHEVC && !v.out.setCodec(v.layer, media.H264):
 		v.tools.cores.set(&v.share, 0)
 		return errNoLayerLeft
 	}
@@ -285,6 +297,8 @@ func (v *videoRoute) describe() {
 		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video freezes, since converting it to %d lines keeps failing: %s (ffmpeg: %v)", v.lines, v.remedy(), trouble)})
 	case v.lines < v.fullLines():
 		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video is converted to %d lines, since the gateway cannot keep up with %d: %s", v.lines, v.fullLines(), v.remedy())})
+	case v.flaw == errHEVC:
+		v.report(note{converting: true, text: "the video passes untouched, and is also converted to H.264, since many browsers cannot play HEVC"})
 	case v.flaw != nil:
 		v.report(note{converting: true, text: fmt.Sprintf("the video is converted, since it %s. To save the cores and the delay, %s", v.flaw.problem, v.flaw.remedy)})
 	default:
@@ -302,6 +316,7 @@ func (v *videoRoute) report(n note) {
 }
 
 func (v *videoRoute) close() {
+	v.stopBeside()
 	if v.converter != nil {
 		v.converter.Close()
 		v.tools.cores.set(&v.share, 0)
