@@ -18,5 +18,5 @@ export default [
       'max-lines': ['error', 300],
     },
   },
-  { files: ['e2e/**', 'web/test/**', 'web/npm/**', '**/testdata/**'], languageOptions: { globals: globals.node } },
+  { files: ['e2e/**', 'examples/**', 'web/test/**', 'web/npm/**', '**/testdata/**'], languageOptions: { globals: globals.node } },
 ];

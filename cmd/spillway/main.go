@@ -30,6 +30,7 @@ type commands struct {
 	WebhookKey webhookKeyCommand `cmd:"" help:"Print the key with which a receiver checks webhooks."`
 	Revoke     revokeCommand     `cmd:"" help:"Shut out a holder or a token."`
 	Status     statusCommand     `cmd:"" help:"Show the fleet."`
+	Check      checkCommand      `cmd:"" help:"Pass or fail the fleet before an event, with a remedy for each finding."`
 	Sessions   sessionsCommand   `cmd:"" help:"Look up viewers' live sessions, or one viewer's history."`
 	Drain      drainCommand      `cmd:"" help:"Empty a node."`
 	Export     exportCommand     `cmd:"" help:"Write a recorded stream as one MP4 file."`

@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"net/http"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/api"
 	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/ops/check"
 	"spillway.example/spillway/internal/ops/usage"
 )
 
@@ -28,8 +31,21 @@ func (n *Node) operators(tokens token.Verifier) http.Handler {
 	if config.Orders = n.followOrders(); n.packager != nil {
 		config.MakePicture = n.packager.Picture
 	}
+	if n.origin != nil {
+		config.FrameSizes = n.frameSizes
+	}
 	service := admin.New(config)
 	return service.Handler(api.New(service))
+}
+
+func (n *Node) frameSizes(stream media.StreamID) map[int][]check.Frame {
+	all, now := map[int][]check.Frame{}, mono.Now()
+	for priority, frames := range n.origin.FrameSizes(stream) {
+		for _, frame := range frames {
+			all[priority] = append(all[priority], check.Frame{At: frame.Captured.Sub(now), Bytes: frame.Bytes})
+		}
+	}
+	return all
 }
 
 func (p *plan) readAdminCertificate() (err error) {

@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -22,15 +24,21 @@ import (
 	"spillway.example/spillway/lab/senders"
 )
 
-// encode publishes pictures that say which encoder has made them, and when they were taken. They leave late by the trail.
+// encode publishes pictures that say which encoder has made them, and when they were taken. Their sizes follow the scene, and they leave late by the trail.
 func (c *cluster) encode(door *Node, query string, encoder byte, trail time.Duration) *client.Publisher {
+	return c.encodeLate(door, query, encoder, trail, trail)
+}
+
+func (c *cluster) encodeLate(door *Node, query string, encoder byte, trail, late time.Duration) *client.Publisher {
 	p := testkit.Must(client.Publish(c.Context(), door.self.URL+"/whip/cup/game"+query, client.PublishOptions{Token: c.token(token.Publish, "cup"), Codec: "VP8", Trail: &trail}))
 	c.Cleanup(p.Close)
 	go func() {
 		for n := 0; c.Context().Err() == nil; n++ {
 			time.Sleep(50 * time.Millisecond)
 			data := []byte{byte(min(n%40, 1)), 0, 0, 0x9d, 0x01, 0x2a, 16, 0, 16, 0, encoder}
-			_ = p.WriteVideo(client.Picture{Data: binary.BigEndian.AppendUint64(data, uint64(time.Now().Add(-trail).UnixMilli()))})
+			takenAt := uint64(time.Now().Add(-late).UnixMilli())
+			motion := rand.New(rand.NewPCG(takenAt/150, 0)).IntN(400)
+			_ = p.WriteVideo(client.Picture{Data: append(binary.BigEndian.AppendUint64(data, takenAt), make([]byte, motion*int(encoder))...)})
 		}
 	}()
 	return p
@@ -128,6 +136,25 @@ func TestAnOriginThatHasLostItsDiskLeavesTheChosenSenderOnAir(t *testing.T) {
 		if got := w.encodersFor(20*time.Second, 200*time.Millisecond); !slices.Equal(got, []byte{2}) {
 			t.Errorf("the encoders are %v", got)
 		}
+	})
+}
+
+func TestACheckMeasuresATrailThatWasStatedTooShort(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		one, edge := c.add("one", "origin"), c.add("edge", "origin,edge")
+		c.encode(edge, "?origin=one&priority=2", 1, 0)
+		time.Sleep(3 * time.Second)
+		c.encodeLate(edge, "?origin=edge&priority=1", 2, 500*time.Millisecond, 1800*time.Millisecond)
+		time.Sleep(3 * time.Second)
+		verdict := testkit.Must(status.Client{URL: one.adminURL()}.Check(t.Context(), 0, 20*time.Second))
+		var text strings.Builder
+		testkit.Must(0, verdict.WriteTable(&text))
+		if verdict.Passes || len(verdict.Trails) != 1 || verdict.Trails[0].LagMS == nil || *verdict.Trails[0].LagMS < 1750 || *verdict.Trails[0].LagMS > 1850 {
+			t.Errorf("the check says:\n%s", &text)
+		}
+		c.wantLines(text.String(), "would repeat pictures Give it trail=2100ms.", "FAIL, the fleet: it has fewer than two ready edges")
 	})
 }
 

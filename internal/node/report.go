@@ -116,6 +116,7 @@ func (n *Node) report() status.Node {
 		report.Ordered = n.packager.Ordered()
 	}
 	report.Feeds = n.feeds.Feeds(time.Now())
+	report.Setup = &status.Setup{Voters: len(n.fleet.Voters()), ReserveEdges: n.plan.ReserveEdges, Public: n.plan.Public, NoMigration: n.plan.NoMigration}
 	report.Absent = len(n.fleet.View().Absent)
 	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle() && n.drain.counted.Load()
 	return report
@@ -160,6 +161,7 @@ func (n *Node) describeSender(stats origin.SenderStats, requests uint64) status.
 		sender.Priority = &stats.Rank.Priority
 	}
 	sender.Trail, sender.TrailUnstated = milliseconds(stats.Trail), !stats.Rank.Trail.Stated
+	sender.StatedTrail = stats.Rank.Trail.Length.Milliseconds()
 	if stats.State == signal.OnAir {
 		sender.RequestsReceived = requests
 	}

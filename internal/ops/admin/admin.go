@@ -14,6 +14,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/ops/check"
 	"spillway.example/spillway/internal/ops/orders"
 	"spillway.example/spillway/internal/ops/status"
 )
@@ -42,6 +43,8 @@ type Config struct {
 	// EndViewer ends one of an edge's sessions, and returns once no backup can take it over.
 	EndViewer func(ctx context.Context, session string) error
 	BarClient func(broadcast, client string)
+	// FrameSizes answers sizesCall. It is nil unless the node is an origin.
+	FrameSizes func(media.StreamID) map[int][]check.Frame
 	// MakePicture returns a stream's latest keyframe as a JPEG. It is nil unless the node is a packager.
 	MakePicture func(ctx context.Context, stream media.StreamID, width int) ([]byte, error)
 }
@@ -67,6 +70,11 @@ func New(config Config) *Service {
 	if config.MakePicture != nil {
 		pictureCall.Handle(config.Calls, func(ctx context.Context, r pictureRequest) ([]byte, error) {
 			return config.MakePicture(ctx, r.Stream, r.Width)
+		})
+	}
+	if config.FrameSizes != nil {
+		sizesCall.Handle(config.Calls, func(_ context.Context, stream media.StreamID) (map[int][]check.Frame, error) {
+			return config.FrameSizes(stream), nil
 		})
 	}
 	return s

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -26,7 +27,17 @@ type zoneList struct {
 	Unreached []string      `json:"unreached" doc:"The edges that did not answer. Neither their viewers nor their room count."`
 }
 
+type checkQuery struct {
+	Viewers int `query:"viewers" minimum:"0" doc:"The audience for which the edges must have room, without the largest of them."`
+	Measure int `query:"measure" minimum:"0" maximum:"60" doc:"The seconds for which to measure standbys' trails, of up to 64 streams. The answer waits for that."`
+}
+
 func (a *api) addNodes() {
+	add(a, huma.Operation{
+		OperationID: "check-fleet", Method: http.MethodGet, Path: "/check", Summary: "Pass or fail the fleet before an event",
+	}, func(ctx context.Context, in *checkQuery) (status.Verdict, error) {
+		return a.fleet.Check(ctx, in.Viewers, time.Duration(in.Measure)*time.Second)
+	})
 	add(a, huma.Operation{
 		OperationID: "list-zones", Method: http.MethodGet, Path: "/zones", Summary: "Get each zone's demand, for an autoscaler",
 		Description: "A zone needs `edges` times `demand`, divided by the share that you aim at.",

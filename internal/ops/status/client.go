@@ -27,6 +27,8 @@ type Client struct {
 	URL   string // http:// may be left out
 	Token string
 	HTTP  *http.Client // nil for the default
+
+	longer time.Duration // than usual, that a request may take
 }
 
 // Self returns the name and state of the listener's own node.
@@ -96,7 +98,7 @@ func (c Client) request(ctx context.Context, method, path string, message, answe
 		}
 		base = "http://" + base
 	}
-	ctx, cancel := context.WithTimeout(ctx, clientWithin)
+	ctx, cancel := context.WithTimeout(ctx, clientWithin+c.longer)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, base+path, &body)
 	if err != nil {

@@ -25,7 +25,7 @@ func (f Fleet) Zones() []Zone {
 	}
 	sums := map[string]sum{}
 	for _, node := range f.Nodes {
-		if !node.has("edge") || node.State == Stopped {
+		if !node.Has("edge") || node.State == Stopped {
 			continue
 		}
 		s := sums[node.Zone]

@@ -44,14 +44,15 @@ type Usage struct {
 func (f Fleet) Unreached(roles ...string) []string {
 	names := []string{}
 	for _, node := range f.Nodes {
-		if node.State == Unreachable && slices.ContainsFunc(roles, node.has) {
+		if node.State == Unreachable && slices.ContainsFunc(roles, node.Has) {
 			names = append(names, node.Name)
 		}
 	}
 	return names
 }
 
-func (n Node) has(role string) bool { return slices.Contains(n.Roles, role) }
+// Has reports whether the node has a role.
+func (n Node) Has(role string) bool { return slices.Contains(n.Roles, role) }
 
 // Streams returns those of a broadcast, or of all for the empty name.
 func (f Fleet) Streams(broadcast string) (streams []Stream) {

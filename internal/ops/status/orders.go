@@ -23,8 +23,7 @@ type Recording struct {
 // CheckChoice returns a *signal.Refusal unless exactly one of a stream's senders has a priority, and could go on air.
 func (f Fleet) CheckChoice(stream media.StreamID, priority int) error {
 	senders := slices.DeleteFunc(slices.Clone(f.Senders), func(s Sender) bool {
-		stated := s.Priority != nil && *s.Priority == priority || s.Priority == nil && priority == 0
-		return s.Broadcast != stream.Broadcast || s.Stream != stream.Stream || !stated || s.State != signal.OnAir && s.State != signal.StandingBy
+		return s.Broadcast != stream.Broadcast || s.Stream != stream.Stream || s.Rank() != priority || s.State != signal.OnAir && s.State != signal.StandingBy
 	})
 	switch {
 	case len(senders) == 0 && len(f.Unreached("origin")) > 0:

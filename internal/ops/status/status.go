@@ -3,6 +3,7 @@
 package status
 
 import (
+	"cmp"
 	"time"
 
 	"spillway.example/spillway/internal/control/protocol"
@@ -91,8 +92,17 @@ type Node struct {
 	Revocations      Revocations  `json:"revocations"`
 	// Feeds are those that it has heard of. The fleet view has them in one list instead.
 	Feeds []Feed `json:"feeds,omitempty"`
+	Setup            *Setup       `json:"setup,omitempty"` // nil if it is of release 0.7.1
 	// StrandedByRestart says that too few voters run for it to learn again who is revoked.
 	StrandedByRestart bool `json:"stranded_by_restart,omitempty"`
+}
+
+// Setup has those of a node's flags that a check judges.
+type Setup struct {
+	Voters       int  `json:"voters"`
+	ReserveEdges int  `json:"reserve_edges,omitempty"`
+	Public       bool `json:"public,omitempty"`
+	NoMigration  bool `json:"no_migration,omitempty"`
 }
 
 // Capacity is what the operator has stated of an edge's path. A rate of zero is unknown.
@@ -176,8 +186,9 @@ type Sender struct {
 	Priority         *int               `json:"priority,omitempty"`       // nil if it gave none
 	Trail            float64            `json:"trail_ms"`                 // what its trail would add to the gap, if it took over now
 	TrailUnstated    bool               `json:"trail_unstated,omitempty"` // it gives no trail=
-	NeedsTrail       bool               `json:"needs_trail,omitempty"`    // it seems to be another encoder than the one on air, and so cannot do without
-	Chosen           bool               `json:"chosen,omitempty"`         // an operator wants it on air, whatever its priority
+	StatedTrail      int64              `json:"stated_trail_ms,omitempty"`
+	NeedsTrail       bool               `json:"needs_trail,omitempty"` // it seems to be another encoder than the one on air, and so cannot do without
+	Chosen           bool               `json:"chosen,omitempty"`      // an operator wants it on air, whatever its priority
 	Codec            string             `json:"codec"`
 	Layers           []Layer            `json:"layers"`
 	RequestsReceived uint64             `json:"requests_received"` // keyframe requests that reached the origin
@@ -186,6 +197,9 @@ type Sender struct {
 	Warnings         []string           `json:"warnings"`
 	SlowToStart      bool               `json:"slow_to_start"` // by its warnings, viewers would wait over 3 s for its keyframe
 }
+
+// Rank returns the sender's priority, which is 0 if it gave none.
+func (s Sender) Rank() int { return *cmp.Or(s.Priority, new(0)) }
 
 // Layer is one video layer of a sender.
 type Layer struct {

@@ -1,0 +1,213 @@
+// Package check judges whether a fleet is ready for an event, by its nodes' reports. It does no I/O. See journal/api.md.
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"slices"
+	"time"
+
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ops/status"
+)
+
+// judge collects findings. Those with the same problem and remedy are one.
+type judge struct {
+	status.Fleet
+	verdict status.Verdict
+}
+
+func (j *judge) note(fails bool, subject, problem, remedy string) {
+	i := slices.IndexFunc(j.verdict.Findings, func(f status.Finding) bool { return f.Problem == problem && f.Remedy == remedy })
+	if i < 0 {
+		i, j.verdict.Findings = len(j.verdict.Findings), append(j.verdict.Findings, status.Finding{Fails: fails, Problem: problem, Remedy: remedy})
+	}
+	j.verdict.Findings[i].Subjects, j.verdict.Passes = append(j.verdict.Findings[i].Subjects, subject), j.verdict.Passes && !fails
+}
+
+func (j *judge) fail(subject, problem, remedy string) { j.note(true, subject, problem, remedy) }
+func (j *judge) warn(subject, problem, remedy string) { j.note(false, subject, problem, remedy) }
+
+const wholeFleet = "the fleet"
+
+// Judge fails a fleet that has a fault now, that one machine's loss would take off the air, or that has no room for so many viewers.
+func Judge(view status.Fleet, viewers int, trails []status.Trail) status.Verdict {
+	j := &judge{view, status.Verdict{Passes: true, Findings: []status.Finding{}, Trails: append([]status.Trail{}, trails...)}}
+	for _, node := range view.Nodes {
+		j.node(node)
+	}
+	j.layout()
+	j.room(viewers)
+	for _, stream := range view.Streams("") {
+		j.stream(stream)
+	}
+	slices.SortStableFunc(j.verdict.Findings, func(a, b status.Finding) int { return cmp.Compare(fmt.Sprint(b.Fails), fmt.Sprint(a.Fails)) })
+	return j.verdict
+}
+
+func (j *judge) node(n status.Node) {
+	switch n.State {
+	case status.Unreachable:
+		j.fail(n.Name, "it does not answer", "Start it, or open its --link port. A node that is gone for good is forgotten an hour after it was lost.")
+		return
+	case status.Stopped:
+		return
+	case status.Unfed:
+		j.fail(n.Name, "it is not ready, because it reaches no origin or has not caught up", "See that the origins and the voters run, and that UDP reaches their --link ports.")
+	case status.Draining:
+		j.warn(n.Name, "it is drained, and takes nobody", "Restart it or stop it.")
+	case status.Ready:
+	}
+	for _, warning := range n.Warnings {
+		j.fail(n.Name, warning, "Clear this warning. docs/run/monitoring.md and docs/troubleshooting.md say how.")
+	}
+	door, _ := url.Parse(n.HTTP) // its node has checked it
+	if door != nil && door.Scheme == "http" && !isLoopback(door.Hostname()) {
+		j.fail(n.Name, "its front door speaks plain HTTP, so no page on HTTPS can use it and tokens travel in the clear", "Give it a certificate, or the HTTPS address of its balancer as --url.")
+	}
+	if n.Has("edge") && n.Capacity == (status.Capacity{}) {
+		j.warn(n.Name, "its link's capacity is not stated, so it finds that out from a crowd", "Give it --max-mbit and --max-packets, which `spillway calibrate` measures.")
+	}
+	if n.Setup == nil { // it is of release 0.7.1
+		return
+	}
+	if n.Setup.Voters < 3 {
+		j.fail(n.Name, "it has fewer than three voters, so one machine's loss can stop new tokens and keyframe requests", "Give every node the same three or five --voters.")
+	}
+	if n.Setup.Public {
+		j.warn(n.Name, "anybody may watch at its front door", "Leave out --public, unless the event is free.")
+	}
+	if n.Has("edge") && n.Setup.NoMigration {
+		j.warn(n.Name, "its sessions have no backups, so stock players stop if it fails", "Leave out --no-migration.")
+	}
+	if n.Has("edge") && n.Setup.ReserveEdges == 0 {
+		j.warn(n.Name, "it keeps no room for the viewers of an edge that dies", "Give every edge --reserve-edges 1.")
+	}
+}
+
+func isLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}
+
+func (j *judge) ready(role string) []status.Node {
+	return slices.DeleteFunc(slices.Clone(j.Nodes), func(n status.Node) bool { return n.State != status.Ready || !n.Has(role) })
+}
+
+func (j *judge) layout() {
+	for _, role := range []string{"origin", "edge"} {
+		if len(j.ready(role)) < 2 {
+			j.fail(wholeFleet, "it has fewer than two ready "+role+"s", "Start another node with --role "+role+", on another machine.")
+		}
+	}
+	if len(j.ready("edge")) >= 2 && j.SurvivedDeaths == 0 {
+		j.fail(wholeFleet, "the viewers would not all fit if one edge died", "Start more edges. A zone with --zone-only needs two of its own.")
+	}
+	if len(j.Releases) > 1 {
+		j.warn(wholeFleet, "it runs several releases", "Finish the upgrade before the event (docs/run/upgrading.md).")
+	}
+	for _, loss := range j.ZoneLosses {
+		if loss.Obstacle != "" {
+			j.warn("zone "+cmp.Or(loss.Zone, "(none)"), "its loss would not be survived: "+loss.Obstacle, "Lay the zones out as docs/run/fleet.md says.")
+		}
+	}
+	if len(j.Senders) == 0 {
+		j.warn(wholeFleet, "nobody is sending, so no encoder has been checked", "Start the event's encoders, and check again.")
+	}
+}
+
+// room judges the edges that would be left without the largest. Each viewer is taken to watch the costliest stream.
+func (j *judge) room(viewers int) {
+	edges := j.ready("edge")
+	if viewers == 0 || len(edges) < 2 {
+		return
+	}
+	var lowest, best int
+	for _, s := range j.Senders {
+		if len(s.Layers) > 0 {
+			lowest, best = max(lowest, s.Layers[0].Bitrate), max(best, s.Layers[len(s.Layers)-1].Bitrate)
+		}
+	}
+	carried := func(bitrate int) (sum int) {
+		largest := 0
+		for _, edge := range edges {
+			room := edge.Seats
+			if edge.Room.MostBitrate > 0 && bitrate > 0 {
+				room = min(room, edge.Room.MostBitrate/bitrate)
+			}
+			sum, largest = sum+room, max(largest, room)
+		}
+		return sum - largest
+	}
+	const remedy = "Start more edges (docs/run/sizing.md)."
+	if room := carried(lowest); room < viewers {
+		j.fail(wholeFleet, fmt.Sprintf("without its largest edge it has room for %d of %d viewers, even on the lowest layer", room, viewers), remedy)
+	} else if room := carried(best); room < viewers {
+		j.warn(wholeFleet, fmt.Sprintf("without its largest edge it has room for only %d of %d viewers on the best layer", room, viewers), remedy+" Or admit the rest on lower layers, with --when-full lower.")
+	}
+}
+
+func (j *judge) stream(stream status.Stream) {
+	name := stream.Broadcast + "/" + stream.Name
+	for _, s := range stream.Senders {
+		for _, warning := range s.Warnings {
+			j.fail(name, warning, "Change the encoder's settings (docs/publish/encoders.md).")
+		}
+		if s.Chosen {
+			j.warn(name, "one of its senders has been chosen through the API, whatever the priorities say", "DELETE its on-air, unless you mean that.")
+		}
+	}
+	i := slices.IndexFunc(stream.Senders, func(s status.Sender) bool { return s.State == signal.OnAir })
+	if i < 0 {
+		j.fail(name, "no sender is on air", "Look at its encoders, and at their lines in `spillway status`.")
+		return
+	}
+	onAir := stream.Senders[i]
+	if !slices.ContainsFunc(stream.Senders, func(s status.Sender) bool { return s.State == signal.StandingBy && s.Origin != onAir.Origin }) {
+		j.fail(name, "it has no standby at another origin", "Publish it twice, each time with priority= and apart (docs/publish/standby.md).")
+	}
+	for _, standby := range Measurable(stream) {
+		j.trail(name, onAir, standby)
+	}
+}
+
+// Measurable returns a stream's standbys whose trail rests on what somebody has stated. The origins themselves measure a connection of the same encoder.
+func Measurable(stream status.Stream) []status.Sender {
+	return slices.DeleteFunc(slices.Clone(stream.Senders), func(s status.Sender) bool { return s.State != signal.StandingBy || s.TrailUnstated && !s.NeedsTrail })
+}
+
+const (
+	// trailError is what a measured trail may be out by. A takeover allows more than that beyond the stated one.
+	trailError = 150 * time.Millisecond
+	// trailDrift is left for buffers that settle differently at the next start.
+	trailDrift = 300 * time.Millisecond
+	// needlessFreeze is how much too long a stated trail must be for a warning.
+	needlessFreeze = 1500 * time.Millisecond
+)
+
+func (j *judge) trail(name string, onAir, standby status.Sender) {
+	i := slices.IndexFunc(j.verdict.Trails, func(t status.Trail) bool { return t.Broadcast+"/"+t.Stream == name && t.Priority == standby.Rank() })
+	if i < 0 || j.verdict.Trails[i].LagMS == nil {
+		j.warn(name, "a standby's trail was not measured", "Unless it shows another scene, check again while the picture moves, and for at least three times the trail (--measure).")
+		if onAir.TrailUnstated && onAir.Priority != nil {
+			j.warn(name, "the sender on air states no trail, so it cannot take the stream back from another encoder", "Give it trail= too.")
+		}
+		return
+	}
+	lag := time.Duration(*j.verdict.Trails[i].LagMS) * time.Millisecond
+	for _, s := range []status.Sender{standby, onAir} {
+		stated, remedy := time.Duration(s.StatedTrail)*time.Millisecond, fmt.Sprintf("Give it trail=%dms.", max(lag+trailDrift, 0).Round(100*time.Millisecond).Milliseconds())
+		switch who := fmt.Sprintf("the sender of priority %d", s.Rank()); {
+		case s.TrailUnstated && s.Priority != nil:
+			j.note(s.NeedsTrail, name, who+" states no trail, so it cannot take the stream from another encoder that is working", remedy)
+		case s.TrailUnstated:
+		case lag > stated+trailError:
+			j.fail(name, fmt.Sprintf("%s is %v late and states a trail of %v, so a takeover would repeat pictures", who, lag, stated), remedy)
+		case stated > max(lag, 0)+needlessFreeze:
+			j.warn(name, fmt.Sprintf("%s is %v late and states a trail of %v, so a takeover freezes for longer than it need", who, max(lag, 0), stated), remedy)
+		}
+		lag = -lag
+	}
+}

@@ -1,0 +1,61 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ops/status"
+)
+
+// soundFleet has two origins, with a sender each, and then three edges.
+func soundFleet() (nodes []status.Node) {
+	for i, role := range []string{"origin", "origin", "edge", "edge", "edge"} {
+		n := status.Node{Name: fmt.Sprint(role, "-", i), Roles: []string{role}, State: status.Ready, HTTP: "https://door.example", Setup: &status.Setup{Voters: 3, ReserveEdges: 1}}
+		if role == "edge" {
+			n.Seats, n.Capacity.Mbit, n.Room.MostBitrate = 1000, 1000, 1e9
+		} else {
+			n.Senders = []status.Sender{{
+				Broadcast: "cup", Stream: "game", Origin: n.Name, State: []signal.SenderState{signal.OnAir, signal.StandingBy}[i], Priority: new(2 - i),
+				StatedTrail: 500, Layers: []status.Layer{{Bitrate: 1e6}, {Bitrate: 5e6}},
+			}}
+		}
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+func TestEachFaultIsFoundWithItsRemedy(t *testing.T) {
+	for _, test := range []struct {
+		spoil   func([]status.Node)
+		viewers int
+		lagMS   int64
+		want    string
+	}{
+		{viewers: 400, lagMS: 400},
+		{viewers: 401, want: "Advice, the fleet: without its largest edge it has room for only 400 of 401 viewers on the best layer"},
+		{viewers: 2001, want: "FAIL, the fleet: without its largest edge it has room for 2000 of 2001"},
+		{lagMS: 900, want: "FAIL, cup/game: the sender of priority 1 is 900ms late and states a trail of 500ms, so a takeover would repeat pictures\n  Give it trail=1200ms."},
+		{lagMS: -900, want: "FAIL, cup/game: the sender of priority 2 is 900ms late"},
+		{spoil: func(n []status.Node) { n[1].Senders[0].StatedTrail = 10_000 }, want: "Advice, cup/game: the sender of priority 1 is 0s late and states a trail of 10s"},
+		{spoil: func(n []status.Node) { n[1].Senders[0].Origin = n[0].Name }, want: "FAIL, cup/game: it has no standby at another origin"},
+		{spoil: func(n []status.Node) { n[0].Senders[0].State = signal.Stalled }, want: "FAIL, cup/game: no sender is on air"},
+		{spoil: func(n []status.Node) { n[1].Senders[0].Warnings = []string{"it has B-frames"} }, want: "FAIL, cup/game: it has B-frames"},
+		{spoil: func(n []status.Node) { n[2].State = status.Unreachable }, want: "FAIL, edge-2: it does not answer"},
+		{spoil: func(n []status.Node) { n[2].HTTP, n[3].HTTP = "http://10.0.0.2", "http://10.0.0.3" }, want: "FAIL, edge-2, edge-3: its front door speaks plain HTTP"},
+		{spoil: func(n []status.Node) { n[4].Setup.Voters = 1 }, want: "FAIL, edge-4: it has fewer than three voters"},
+		{spoil: func(n []status.Node) { n[2].State, n[3].State = status.Stopped, status.Stopped }, want: "FAIL, the fleet: it has fewer than two ready edges"},
+	} {
+		nodes := soundFleet()
+		if test.spoil != nil {
+			test.spoil(nodes)
+		}
+		verdict := Judge(status.Sum(time.Now(), "", nodes), test.viewers, []status.Trail{{Broadcast: "cup", Stream: "game", Priority: 1, LagMS: &test.lagMS}})
+		var text strings.Builder
+		if err := verdict.WriteTable(&text); err != nil || !strings.HasPrefix(text.String(), test.want) || len(verdict.Findings) != min(len(test.want), 1) || verdict.Passes == strings.HasPrefix(test.want, "FAIL") {
+			t.Errorf("want %q, and not:\n%s", test.want, &text)
+		}
+	}
+}
