@@ -28,6 +28,8 @@ import (
 
 const storeAddress, accessKey, secretKey = "127.0.0.1:8333", "recorder", "a-secret-of-the-test"
 
+const storeEnvironment = "export AWS_ENDPOINT_URL_S3=http://" + storeAddress + " AWS_ACCESS_KEY_ID=" + accessKey + " AWS_SECRET_ACCESS_KEY=" + secretKey
+
 // startStore runs SeaweedFS on a directory, and returns once it has the bucket "recordings". The test must have a network of its own.
 func startStore(t *testing.T, dir string) (stop func()) {
 	config := filepath.Join(dir, "s3.json")
@@ -50,7 +52,7 @@ func startStore(t *testing.T, dir string) (stop func()) {
 }
 
 func TestARecordingReachesItsBucketThroughAnOutageOfTheStore(t *testing.T) {
-	if t.Parallel(); !testkit.OwnNetwork(t, "export AWS_ENDPOINT_URL_S3=http://"+storeAddress+" AWS_ACCESS_KEY_ID="+accessKey+" AWS_SECRET_ACCESS_KEY="+secretKey) {
+	if t.Parallel(); !testkit.OwnNetwork(t, storeEnvironment) {
 		return
 	}
 	const location = "s3://recordings/season 2030/é+"

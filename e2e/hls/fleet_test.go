@@ -35,7 +35,7 @@ func TestMain(m *testing.M) {
 }
 
 func startFleet(t *testing.T, config launch.Config, changes ...func(*launch.Fleet)) *launch.Fleet {
-	config.Binary, config.Origins, config.Edges = binary, 1, 1
+	config.Binary, config.Origins, config.Edges = binary, max(config.Origins, 1), max(config.Edges, 1)
 	fleet := testkit.Must(launch.Plan(config))
 	t.Cleanup(fleet.Close)
 	for _, change := range changes {
