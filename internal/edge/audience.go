@@ -96,6 +96,9 @@ func (v *viewer) Observe(now mono.Time) audience.Observation {
 		Final: final, FrozenSince: health.FrozenSince, FirstFrame: health.FirstFrame,
 		Layer: health.Layer, OnBest: health.OnBest, Limit: health.Limit, Idle: health.Idle, TooThin: health.TooThin, Quality: health.Quality,
 	}
+	if health.UnsentSince != 0 {
+		seen.UnsentFor = now.Sub(health.UnsentSince)
+	}
 	countedTwice := health.Leaving || v.cover.Lapsed(now) || v.visit.superseded.Load() && v.seating.seat.connected.Load() > 1
 	if seen.Connected = health.PlannedAt != 0; v.seating.confirmed.Load() && !countedTwice {
 		seen.ServedAt = health.PlannedAt

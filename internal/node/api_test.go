@@ -218,7 +218,12 @@ func TestUsageOutlastsTheRestartOfEveryNodeAndTheLossOfEveryDisk(t *testing.T) {
 		if second.Sessions != 5 || second.Bytes < first.Bytes*3/2 || second.First != first.First {
 			t.Errorf("with two more viewers, %+v has become %+v", first, second)
 		}
+		disks["two"] = t.TempDir()
+		c.write(filepath.Join(disks["two"], "usage.log"), "not a ledger\nat all\n")
 		two := add("two", "origin")
+		if aside := testkit.Must(filepath.Glob(disks["two"] + "/usage.log.damaged-*")); len(aside) != 1 || !strings.Contains(fmt.Sprint(two.report().Warnings), aside[0]) {
+			t.Errorf("a damaged ledger is kept as %q, with the warnings %q", aside, two.report().Warnings)
+		}
 		time.Sleep(65 * time.Second)
 		one.Close()
 		edge.Close()

@@ -21,10 +21,11 @@ const namedBroadcasts, detailedBroadcasts = 500, 50
 
 // counting is the node's part in telling operators of their audience.
 type counting struct {
-	register   audience.Register
-	collector  *admin.Collector
-	usage      *replica.Set[usage.Entry]
-	sessionLog *sessionLog // nil without --session-log
+	register    audience.Register
+	collector   *admin.Collector
+	usage       *replica.Set[usage.Entry]
+	usageDamage string      // what was wrong with its file at the start
+	sessionLog  *sessionLog // nil without --session-log
 }
 
 func (n *Node) peers() peers.Peers {

@@ -13,6 +13,7 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/sim/virtual"
 )
@@ -70,6 +71,27 @@ func TestOneQueryTellsAViewersStoryAfterItsEdgesHaveChanged(t *testing.T) {
 			}
 			f.edges[0].Close()
 			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
+func TestAHistoryBlamesTheSenderForItsPause(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("solo", "origin,edge")
+		sender := c.publishLayers(n, "cup")
+		c.watchWith(n, "/whep/cup/game", c.tokenFor("ann", token.Watch))
+		time.Sleep(8 * time.Second)
+		pausedAt := time.Now()
+		sender.SetPaused(true)
+		time.Sleep(2500 * time.Millisecond)
+		sender.SetPaused(false)
+		time.Sleep(3 * time.Second)
+		events := answerOf[status.History](c, n, "GET /history?holder=ann", "").Sessions[0].Events
+		paused := slices.DeleteFunc(slices.Clone(events), func(e audience.Event) bool { return e.Kind != audience.SenderPaused && e.Kind != audience.Froze })
+		if len(paused) != 1 || paused[0].Kind != audience.SenderPaused || paused[0].At.Sub(pausedAt).Abs() > 200*time.Millisecond || math.Abs(paused[0].Seconds-3) > 1 {
+			t.Errorf("after a pause at %v, the events are %+v", pausedAt, events)
 		}
 	})
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/frontdoor"
@@ -58,10 +60,18 @@ func (p *plan) readAdminCertificate() (err error) {
 	return err
 }
 
-// openUsage reads the ledger of what broadcasts have used. A damaged one may be the only copy, so it is not begun again.
+// openUsage reads the ledger of what broadcasts have used. A damaged one may be the only copy, so it is set aside. The event must go on without it.
 func (n *Node) openUsage() (err error) {
-	if n.usage, err = replica.Open(n.plan.statePath("usage.log"), usage.Rules); err != nil {
-		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the origins' usage", err)
+	path := n.plan.statePath("usage.log")
+	if n.usage, err = replica.Open(path, usage.Rules); err != nil {
+		aside := fmt.Sprint(path, ".damaged-", time.Now().Unix())
+		n.usageDamage = fmt.Sprintf("its usage could not be read (%v), so it has only what other nodes had; the file is now %s", err, aside)
+		if err := os.Rename(path, aside); err != nil {
+			return fmt.Errorf("--state-dir: %w", err)
+		}
+		if n.usage, err = replica.Open(path, usage.Rules); err != nil {
+			return fmt.Errorf("--state-dir: %w", err)
+		}
 	}
 	n.closeState(n.usage.Close)
 	return nil
@@ -70,6 +80,8 @@ func (n *Node) openUsage() (err error) {
 func (n *Node) usageWarnings() []string {
 	if err := n.usage.Problem(); err != nil {
 		return []string{"it cannot write the broadcasts' usage to disk: " + err.Error()}
+	} else if n.usageDamage != "" {
+		return []string{n.usageDamage}
 	}
 	return nil
 }

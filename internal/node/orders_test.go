@@ -139,6 +139,23 @@ func TestAnOriginThatHasLostItsDiskLeavesTheChosenSenderOnAir(t *testing.T) {
 	})
 }
 
+func TestAnOriginThatIgnoresAChoiceDoesNotMakeTheSendersTakeTurns(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		edge, one := c.add("edge", "origin,edge"), c.add("one", "origin")
+		c.encode(edge, "?origin=one&priority=2", 1, 0)
+		c.encode(edge, "?origin=edge&priority=1", 2, 0)
+		time.Sleep(8 * time.Second)
+		answerOf[status.Choice](c, one, "PUT /broadcasts/cup/streams/game/on-air", `{"priority": 1}`)
+		one.origin.Choose(nil) // as one of release 0.7.1 that comes later
+		w := &sceneWatcher{cluster: c, viewer: c.watch(edge, "/whep/cup/game")}
+		if got := w.encodersFor(80*time.Second, 2*time.Second); len(got) > 5 {
+			t.Errorf("the encoders are %v", got)
+		}
+	})
+}
+
 func TestACheckMeasuresATrailThatWasStatedTooShort(t *testing.T) {
 	t.Parallel()
 	virtual.Test(t, func(t *testing.T) {

@@ -39,7 +39,9 @@ type health struct {
 	liveAt mono.Time
 	// senderSilentAt is when the main picture's sender was last found silent, or its line paused. Only the shard uses it.
 	senderSilentAt mono.Time
-	shortfall      outlier.Meter
+	// unsentSince is when that sender last sent, if it has paused since for frozenAfter. Otherwise it is zero.
+	unsentSince atomic.Int64
+	shortfall   outlier.Meter
 }
 
 // sharedLayer is a layer's rank, or -1, and whether it is its sender's best. One goroutine writes it, and another reads.
@@ -80,10 +82,15 @@ func (tx *Sender) notePictureLost(now mono.Time, s *stream) {
 
 // noteHealth takes the main picture, and the demands and budget that layers have just been chosen by.
 func (tx *Sender) noteHealth(now mono.Time, main *stream, demands []bwe.Demand, budget int, limits Limits) {
-	var frozenAt mono.Time
+	var frozenAt, unsentSince mono.Time
 	lowest := 0
 	if p := main.frames.Publication(); p == nil || now.Sub(p.LiveAt()) >= frozenAfter || main.paused {
-		tx.health.senderSilentAt = now
+		if tx.health.senderSilentAt = now; p != nil && !main.paused && main.rank >= 0 {
+			unsentSince = p.LiveAt()
+		}
+	}
+	if int64(unsentSince) != tx.health.unsentSince.Load() {
+		tx.health.unsentSince.Store(int64(unsentSince))
 	}
 	for _, demand := range demands {
 		if len(demand.Rates) == 0 {
@@ -136,6 +143,7 @@ func (tx *Sender) noteSenders(now mono.Time) {
 // Health is how a viewer fares.
 type Health struct {
 	FrozenSince mono.Time // zero unless its main picture is known to be frozen
+	UnsentSince mono.Time // zero unless the sender of its main picture has paused
 	PlannedAt   mono.Time // when its layers were last chosen; zero if they never were
 	Layer       int       // of its main picture as of then, or -1
 	OnBest      bool      // that is its sender's best
@@ -152,7 +160,7 @@ func (tx *Sender) Health(now mono.Time) Health {
 	h := &tx.health
 	layer, onBest := h.mainLayer.load()
 	return Health{
-		FrozenSince: h.frozenSince(now), PlannedAt: mono.Time(h.plannedAt.Load()), Layer: layer, OnBest: onBest,
+		FrozenSince: h.frozenSince(now), UnsentSince: mono.Time(h.unsentSince.Load()), PlannedAt: mono.Time(h.plannedAt.Load()), Layer: layer, OnBest: onBest,
 		Limit: int(h.limit.Load()), Idle: h.idle.Load(), Quality: tx.quality.load(),
 		FirstFrame: time.Duration(tx.firstFrame.Load()), TooThin: h.tooThin.Load(), Leaving: h.leaving.Load(),
 	}

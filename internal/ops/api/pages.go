@@ -7,6 +7,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/status"
 )
 
@@ -35,7 +36,7 @@ type name string
 // Resolve implements huma.ResolverWithPath.
 func (n name) Resolve(_ huma.Context, path *huma.PathBuffer) []error {
 	where := path.String()
-	if err := signal.CheckName(where[strings.LastIndex(where, ".")+1:], string(n)); err != nil && n != "" {
+	if err := signal.CheckName(where[strings.LastIndex(where, ".")+1:], string(n)); err != nil && n != "" && n != audience.Other {
 		return []error{&huma.ErrorDetail{Location: where, Message: signal.AsRefusal(err).Detail}}
 	}
 	return nil

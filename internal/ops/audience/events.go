@@ -28,6 +28,7 @@ const (
 	Arrived      Kind = "migrated-here"
 	LayerChanged Kind = "layer"
 	Froze        Kind = "freeze"
+	SenderPaused Kind = "sender-paused"
 	OffAir       Kind = "off-air" // none of its streams has a sender
 	Ended        Kind = "ended"
 
@@ -71,11 +72,12 @@ type diary struct {
 	events  events
 	dropped int
 
-	layer   int // as last noted, counted from 1; zero if none has been
-	why     Why
-	idle    bool
-	loss    float64 // lately
-	reports int     // that its player has sent
+	layer    int // as last noted, counted from 1; zero if none has been
+	why      Why
+	idle     bool
+	unsentAt time.Time // since when its sender has been seen to pause, or zero
+	loss     float64   // lately
+	reports  int       // that its player has sent
 }
 
 func (d *diary) note(event Event) {
@@ -89,6 +91,7 @@ func (d *diary) observe(seen Observation, packets, lost int64) {
 	if packets > 0 {
 		d.loss = (d.loss + float64(min(lost, packets))/float64(packets)) / 2
 	}
+	d.notePause(seen.UnsentFor)
 	if seen.Idle && !d.idle {
 		d.note(Event{At: time.Now(), Kind: OffAir})
 		d.layer = 0
@@ -100,6 +103,21 @@ func (d *diary) observe(seen Observation, packets, lost int64) {
 	if d.idle = seen.Idle; !seen.Idle && seen.Layer >= 0 && (seen.Layer+1 != d.layer || why != "" && why != d.why) {
 		d.layer, d.why = seen.Layer+1, why
 		d.note(Event{At: time.Now(), Kind: LayerChanged, Layer: new(seen.Layer), Why: why, Loss: d.roundedLoss()})
+	}
+}
+
+func (d *diary) notePause(lasting time.Duration) {
+	if unsent := lasting > 0; unsent && d.unsentAt.IsZero() {
+		d.unsentAt = time.Now().Add(-lasting)
+		d.note(Event{At: d.unsentAt, Kind: SenderPaused})
+	} else if !unsent && !d.unsentAt.IsZero() {
+		for i, e := range slices.Backward(d.events) {
+			if e.Kind == SenderPaused {
+				d.events[i].Seconds = seconds(time.Since(d.unsentAt).Milliseconds())
+				break
+			}
+		}
+		d.unsentAt = time.Time{}
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"spillway.example/spillway/internal/base/mono"
 )
 
 // Place is a session's place in a list, the oldest first. A migration does not change it.
@@ -64,11 +66,17 @@ func (r *Register) Find(ctx context.Context, after Place, limit int, matches fun
 		}
 	}
 	slices.SortFunc(later, func(a, b placed) int { return a.Compare(b.Place) })
-	visits := make([]*Visit, min(len(later), limit))
-	for i := range visits {
-		visits[i] = later[i].visit
+	var visits []*Visit
+	for _, next := range later {
+		if next.visit.viewer.Observe(mono.Now()).Final != nil { // no shard would answer for it
+			total--
+		} else if more = len(visits) == limit; more {
+			break
+		} else {
+			visits = append(visits, next.visit)
+		}
 	}
-	return r.inspect(ctx, visits), total, len(later) > limit
+	return r.inspect(ctx, visits), total, more
 }
 
 // inspect describes some visits, in their order. One whose shard has not answered when the context ends lacks its streams and its link.
@@ -76,7 +84,11 @@ func (r *Register) inspect(ctx context.Context, visits []*Visit) []Session {
 	answers := make([]chan Detail, len(visits))
 	for i, visit := range visits {
 		answers[i] = make(chan Detail, 1)
-		visit.viewer.Inspect(func(detail Detail) { answers[i] <- detail })
+		if final := visit.viewer.Observe(mono.Now()).Final; final != nil {
+			answers[i] <- *final
+		} else {
+			visit.viewer.Inspect(func(detail Detail) { answers[i] <- detail })
+		}
 	}
 	sessions := make([]Session, len(visits))
 	for i, visit := range visits {

@@ -12,7 +12,7 @@ import (
 
 // Viewer is an edge's side of a Visit.
 type Viewer interface {
-	// Observe is called from any goroutine, with the Register's lock held. It must not wait.
+	// Observe is called from any goroutine, perhaps with the Register's lock held. It must not wait.
 	Observe(now mono.Time) Observation
 	// Inspect calls back from any goroutine, unless the session ends first.
 	Inspect(func(Detail))
@@ -21,13 +21,14 @@ type Viewer interface {
 // Observation is how a viewer fares at one moment.
 type Observation struct {
 	Connected   bool
-	ServedAt    mono.Time // when the edge last looked after it; zero if it does not count as this edge's viewer now
-	FrozenSince mono.Time // zero unless its main picture is frozen
-	Layer       int       // of its main picture, or -1
-	OnBest      bool      // that is its sender's highest
-	Limit       int       // the place in Limits of what keeps it from a higher one, or -1
-	Idle        bool      // nobody sends any of its streams, so it is connected and yet no viewer
-	TooThin     bool      // its link has no room for the lowest layers
+	ServedAt    mono.Time     // when the edge last looked after it; zero if it does not count as this edge's viewer now
+	FrozenSince mono.Time     // zero unless its main picture is frozen
+	Layer       int           // of its main picture, or -1
+	OnBest      bool          // that is its sender's highest
+	Limit       int           // the place in Limits of what keeps it from a higher one, or -1
+	Idle        bool          // nobody sends any of its streams, so it is connected and yet no viewer
+	UnsentFor   time.Duration // for how long the sender of its main picture has paused; zero unless that is long enough to freeze it
+	TooThin     bool          // its link has no room for the lowest layers
 	Quality     Quality
 	FirstFrame  time.Duration // from its offer; zero until then
 	Final       *Detail       // nil until the session has left this edge
