@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -112,6 +113,7 @@ func startBackEnd(t *testing.T, fleet *launch.Fleet) {
 	server.Env = append(os.Environ(), "ADMINS="+strings.Join(admins, ","), "KEY_FILE="+filepath.Join(t.TempDir(), "key"),
 		"WEBHOOK_KEY="+strings.TrimSpace(string(run(t, binary, "webhook-key", "--secret-file", fleet.SecretFile))))
 	server.Stderr, server.SysProcAttr = os.Stderr, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	runtime.LockOSThread() // that signal comes when the thread ends
 	testkit.Must(0, server.Start())
 	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
 	testkit.Eventually(t, patience, "the back end listens", func() bool { code, _ := get(backEnd + "/jwks.json"); return code == http.StatusOK })

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -34,8 +35,11 @@ const storeEnvironment = "export AWS_ENDPOINT_URL_S3=http://" + storeAddress + "
 func startStore(t *testing.T, dir string) (stop func()) {
 	config := filepath.Join(dir, "s3.json")
 	testkit.Must(0, os.WriteFile(config, []byte(`{"identities":[{"name":"recorder","credentials":[{"accessKey":"`+accessKey+`","secretKey":"`+secretKey+`"}],"actions":["Admin"]}]}`), 0o600))
-	weed := exec.Command("weed", "server", "-dir", dir, "-ip", "127.0.0.1", "-s3", "-s3.config", config, "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=20", "-volume.minFreeSpace=0")
-	weed.Dir, weed.SysProcAttr = dir, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	// It keeps its sockets in /tmp, named only by their ports, and would talk to another test's store through those. So its directory becomes its /tmp.
+	weed := exec.Command("sh", "-ec", `exec 3<"$(command -v weed)"; mount --bind "$0" /tmp; cd /tmp; TMPDIR=/tmp exec /proc/self/fd/3 "$@"`, dir,
+		"server", "-dir", "/tmp", "-ip", "127.0.0.1", "-s3", "-s3.config", "/tmp/s3.json", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=20", "-volume.minFreeSpace=0")
+	weed.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Unshareflags: syscall.CLONE_NEWNS}
+	runtime.LockOSThread() // that signal comes when the thread ends
 	testkit.Must(0, weed.Start())
 	stop = sync.OnceFunc(func() {
 		_ = weed.Process.Kill()
