@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -9,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/ops/status"
 )
 
 func TestAWalkThroughThePagesHasEachSessionOnceAndCostsFarLessThanAPageOfEachEdge(t *testing.T) {
@@ -51,6 +54,44 @@ func TestAWalkThroughThePagesHasEachSessionOnceAndCostsFarLessThanAPageOfEachEdg
 		}
 		if !slices.Equal(got, want) || described.Load() > edges*sessions/10 {
 			t.Errorf("%s: the pages have %d sessions, for which the edges described %d", name, len(got), described.Load())
+		}
+	}
+}
+
+type seatedViewer struct{}
+
+func (seatedViewer) Observe(now mono.Time) audience.Observation {
+	return audience.Observation{Connected: true, ServedAt: now, Limit: -1}
+}
+
+func (seatedViewer) Inspect(answer func(audience.Detail)) { answer(audience.Detail{}) }
+
+// It has the work of all edges and of the node that asks them, but no calls.
+func BenchmarkAWalkThrough400000Sessions(b *testing.B) {
+	const sessions, edges = 400_000, 80
+	collectors := map[string]*Collector{}
+	for i := range sessions {
+		edge := fmt.Sprint(rand.IntN(edges))
+		if collectors[edge] == nil {
+			collectors[edge] = &Collector{register: new(audience.Register)}
+		}
+		collectors[edge].register.Add(audience.NewVisit(seatedViewer{}, audience.Identity{Broadcast: "cup"}, audience.History{Started: int64(1 + i/10)}), fmt.Sprint(i))
+	}
+	for _, c := range collectors {
+		c.register.Observe(mono.Now())
+	}
+	for b.Loop() {
+		listed := 0
+		for query, more := (SessionQuery{Limit: 5000}), true; more; {
+			var page status.Sessions
+			page, more = mergeSessions(slices.Sorted(maps.Keys(collectors)), query, func(edge string, part SessionQuery) (foundSessions, bool) {
+				found, _ := collectors[edge].findSessions(b.Context(), part)
+				return found, true
+			})
+			listed, query.After = listed+len(page.Sessions), page.Sessions[len(page.Sessions)-1].Place()
+		}
+		if listed != sessions {
+			b.Fatalf("it lists %d", listed)
 		}
 	}
 }

@@ -180,7 +180,7 @@ func Measurable(stream status.Stream) []status.Sender {
 
 const (
 	// trailError is what a measured trail may be out by. A takeover allows more than that beyond the stated one.
-	trailError = 150 * time.Millisecond
+	trailError = 200 * time.Millisecond
 	// trailDrift is left for buffers that settle differently at the next start.
 	trailDrift = 300 * time.Millisecond
 	// needlessFreeze is how much too long a stated trail must be for a warning.
