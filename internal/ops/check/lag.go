@@ -28,7 +28,7 @@ type band struct {
 }
 
 // The slower band is blind to temporal levels, which two encoders do not share. The faster is what strict rate control leaves of the scene.
-var bands = []band{{3, 25, 0.45}, {1, 10, 0.3}}
+var bands = []band{{3, 25, 0.45}, {1, 10, 0.38}}
 
 // Lag returns how much later one encoder's frames come than another's of the same source, which is negative if they come sooner.
 // It looks within a third of the time that both cover. It reports false if their sizes do not show one lag clearly, as for other scenes or a still one.

@@ -92,7 +92,7 @@ type Node struct {
 	Revocations      Revocations  `json:"revocations"`
 	// Feeds are those that it has heard of. The fleet view has them in one list instead.
 	Feeds []Feed `json:"feeds,omitempty"`
-	Setup            *Setup       `json:"setup,omitempty"` // nil if it is of release 0.7.1
+	Setup *Setup `json:"setup,omitempty"` // nil if it is of release 0.7.1
 	// StrandedByRestart says that too few voters run for it to learn again who is revoked.
 	StrandedByRestart bool `json:"stranded_by_restart,omitempty"`
 }
