@@ -43,6 +43,11 @@ func Judge(view status.Fleet, viewers int, trails []status.Trail) status.Verdict
 	for _, stream := range view.Streams("") {
 		j.stream(stream)
 	}
+	for _, feed := range view.Feeds {
+		if slices.Contains([]status.FeedState{status.FeedImpaired, status.FeedRefused, status.FeedLost}, feed.State) {
+			j.fail(feed.Broadcast+"/"+feed.Stream, fmt.Sprintf("its feed at the gateway %s is %s", feed.Gateway, feed.State), cmp.Or(feed.Detail, "See that the gateway runs, and reaches a front door."))
+		}
+	}
 	slices.SortStableFunc(j.verdict.Findings, func(a, b status.Finding) int { return cmp.Compare(fmt.Sprint(b.Fails), fmt.Sprint(a.Fails)) })
 	return j.verdict
 }

@@ -43,6 +43,9 @@ func TestEachFaultIsFoundWithItsRemedy(t *testing.T) {
 		{spoil: func(n []status.Node) { n[1].Senders[0].Origin = n[0].Name }, want: "FAIL, cup/game: it has no standby at another origin"},
 		{spoil: func(n []status.Node) { n[0].Senders[0].State = signal.Stalled }, want: "FAIL, cup/game: no sender is on air"},
 		{spoil: func(n []status.Node) { n[1].Senders[0].Warnings = []string{"it has B-frames"} }, want: "FAIL, cup/game: it has B-frames"},
+		{spoil: func(n []status.Node) {
+			n[0].Feeds = []status.Feed{{Broadcast: "cup", Stream: "cam", Heard: time.Now(), FeedReport: status.FeedReport{Gateway: "truck", State: status.FeedRefused, Detail: "send H.264"}}}
+		}, want: "FAIL, cup/cam: its feed at the gateway truck is refused\n  send H.264"},
 		{spoil: func(n []status.Node) { n[2].State = status.Unreachable }, want: "FAIL, edge-2: it does not answer"},
 		{spoil: func(n []status.Node) { n[2].HTTP, n[3].HTTP = "http://10.0.0.2", "http://10.0.0.3" }, want: "FAIL, edge-2, edge-3: its front door speaks plain HTTP"},
 		{spoil: func(n []status.Node) { n[4].Setup.Voters = 1 }, want: "FAIL, edge-4: it has fewer than three voters"},

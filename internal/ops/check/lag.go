@@ -16,19 +16,16 @@ const (
 	// step is about a frame at the highest usual rates.
 	step         = 20 * time.Millisecond
 	shortestSpan = 4 * time.Second
-	// A lag counts only if the sizes agree leastLead times as well there as at any lag over peakWidth away.
+	// A lag counts only if the sizes have leastAgreement there, and leastLead times as much as at any lag over peakWidth away.
 	// Whatever repeats, such as the dip after each keyframe, agrees equally well at several lags, and so fails that.
-	leastLead, peakWidth = 1.6, 400 * time.Millisecond
+	leastAgreement, leastLead, peakWidth = 0.45, 1.6, 400 * time.Millisecond
 )
 
-// band is a pace of changes in the sizes: the mean over fine steps on either side, less that over coarse ones. It has its own least agreement.
-type band struct {
-	fine, coarse int
-	least        float64
-}
+// band is a pace of changes in the sizes: the mean over fine steps on either side, less that over coarse ones.
+type band struct{ fine, coarse int }
 
 // The slower band is blind to temporal levels, which two encoders do not share. The faster is what strict rate control leaves of the scene.
-var bands = []band{{3, 25, 0.45}, {1, 10, 0.38}}
+var bands = []band{{3, 25}, {1, 10}}
 
 // Lag returns how much later one encoder's frames come than another's of the same source, which is negative if they come sooner.
 // It looks within a third of the time that both cover. It reports false if their sizes do not show one lag clearly, as for other scenes or a still one.
@@ -41,7 +38,7 @@ func Lag(first, second []Frame) (lag time.Duration, found bool) {
 		return 0, false
 	}
 	for _, b := range bands {
-		if own, plain := b.lag(b.changes(first, from, to), b.changes(second, from, to)); plain && found && (own-lag).Abs() > peakWidth {
+		if own, plain := bestLag(b.changes(first, from, to), b.changes(second, from, to)); plain && found && (own-lag).Abs() > peakWidth {
 			return 0, false
 		} else if plain {
 			lag, found = own, true
@@ -50,7 +47,7 @@ func Lag(first, second []Frame) (lag time.Duration, found bool) {
 	return lag, found
 }
 
-func (b band) lag(first, second []float64) (_ time.Duration, found bool) {
+func bestLag(first, second []float64) (_ time.Duration, found bool) {
 	most := len(first) / 3
 	agreements := make([]float64, 2*most+1)
 	for i := range agreements {
@@ -62,7 +59,7 @@ func (b band) lag(first, second []float64) (_ time.Duration, found bool) {
 			return 0, false
 		}
 	}
-	return time.Duration(best-most) * step, agreements[best] >= b.least
+	return time.Duration(best-most) * step, agreements[best] >= leastAgreement
 }
 
 // changes returns the band's part of the logarithm of the latest frame's size, for each step.

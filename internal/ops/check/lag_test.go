@@ -35,10 +35,10 @@ func TestALagIsFoundOnlyBetweenEncodersOfOneMovingScene(t *testing.T) {
 		if lag, clear := Lag(first.frames(random), second.frames(random)); !clear || (lag-late).Abs() > 50*time.Millisecond {
 			t.Errorf("a lag of %v is found as %v, %v", late, lag, clear)
 		}
-		for name, scenes := range map[string][2]uint64{"other scenes": {1 + seed, 100}, "still ones": {}} {
+		for _, scenes := range [][2]uint64{{1 + seed, 10_000}, {}} {
 			first.scene, second.scene = scenes[0], scenes[1]
 			if lag, clear := Lag(first.frames(random), second.frames(random)); clear {
-				t.Errorf("%s have a lag of %v", name, lag)
+				t.Errorf("the scenes %v have a lag of %v", scenes, lag)
 			}
 		}
 	}
