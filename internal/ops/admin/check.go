@@ -56,7 +56,7 @@ func (s *Service) measureTrails(ctx context.Context, stream status.Stream, measu
 	onAir := stream.Senders[slices.IndexFunc(stream.Senders, func(sender status.Sender) bool { return sender.State == signal.OnAir })]
 	for _, standby := range check.Measurable(stream) {
 		trail := status.Trail{Broadcast: stream.Broadcast, Stream: stream.Name, Priority: standby.Rank()}
-		if lag, clear := check.Lag(sizes[onAir.Origin][onAir.Rank()], sizes[standby.Origin][standby.Rank()]); clear && (standby.Rank() != onAir.Rank() || standby.Origin != onAir.Origin) {
+		if lag, found := check.Lag(sizes[onAir.Origin][onAir.Rank()], sizes[standby.Origin][standby.Rank()]); found && (standby.Rank() != onAir.Rank() || standby.Origin != onAir.Origin) {
 			trail.LagMS = new(lag.Milliseconds())
 		}
 		trails = append(trails, trail)

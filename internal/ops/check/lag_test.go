@@ -32,17 +32,17 @@ func TestALagIsFoundOnlyBetweenEncodersOfOneMovingScene(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		late := time.Duration(random.IntN(10_000)-5000) * time.Millisecond
 		first, second := encoder{scene: 1 + seed, rate: 30, keyframes: 60}, encoder{scene: 1 + seed, rate: 50, keyframes: 100, late: late}
-		if lag, clear := Lag(first.frames(random), second.frames(random)); !clear || (lag-late).Abs() > 50*time.Millisecond {
-			t.Errorf("a lag of %v is found as %v, %v", late, lag, clear)
+		if lag, found := Lag(first.frames(random), second.frames(random)); !found || (lag-late).Abs() > 50*time.Millisecond {
+			t.Errorf("a lag of %v is found as %v, %v", late, lag, found)
 		}
 		for _, scenes := range [][2]uint64{{1 + seed, 10_000}, {}} {
 			first.scene, second.scene = scenes[0], scenes[1]
-			if lag, clear := Lag(first.frames(random), second.frames(random)); clear {
+			if lag, found := Lag(first.frames(random), second.frames(random)); found {
 				t.Errorf("the scenes %v have a lag of %v", scenes, lag)
 			}
 		}
 	}
-	if _, clear := Lag(nil, []Frame{{}}); clear {
+	if _, found := Lag(nil, []Frame{{}}); found {
 		t.Error("no frames have a lag")
 	}
 }
