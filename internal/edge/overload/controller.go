@@ -155,7 +155,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	c.measure(now, s, late)
 	capacity := c.capacity(s.Feed)
 	if c.path.enforced() {
-		capacity = capacity.atMost(c.path.capacity())
+		capacity = capacity.atMost(c.path.forSeats())
 	}
 	p := c.prices(capacity, c.capacity(s.Feed))
 	c.queue.measure(s, capacity)
@@ -208,7 +208,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	for i := range s.Viewers {
 		c.had = append(c.had, s.Viewers[i].Steps)
 	}
-	used := lowest.plus(1, t.rise).plus(-1, c.beyondSeats(capacity))
+	used := lowest.plus(1, t.rise).plus(-1, c.path.beyondSeats(capacity))
 	if c.known() { // more will follow those who are failing over, and the ledger admits them only once layers have been lowered
 		for _, r := range []int{bits, packets} {
 			used[r] += max(t.moving[r], p.ofTraffic(s.Expected)[r], s.Reserve/(1-s.Reserve)*t.lowest[r])
@@ -260,7 +260,7 @@ func (c *Controller) newcomersMark(now mono.Time, t *totals, sending load) load 
 	if c.path.enforced() && c.path.present-c.path.waryFrom < slotsIn(lapse) {
 		mark = mark.plus(-c.path.pacer.trust(), wariness)
 	}
-	if c.path.enforced() && c.path.shaper.bounds(c.path.present) && t.wantedBits > disproofRatio*t.lowestBits { // layers try it, since those can be taken back
+	if c.path.enforced() && c.path.shaper.bounds(c.path.present) && c.path.hasLayers() {
 		mark[bits] *= min(c.path.shaper.rate.Bits/c.path.capacity().Bits, 1)
 	}
 	return mark

@@ -107,6 +107,9 @@ func (p *path) cutForDrops(first, last int64, share float64) {
 	if bucket {
 		p.shaper.overflowed(p.present, rate, p.capacity())
 		p.shaper.policed(p.present, rate)
+		if t := p.sum(first, last); t.loss() > 2*heavyLoss && p.hasLayers() { // so much loss gives only a rough rate
+			p.shaper.until = min(p.shaper.until, p.present+slotsIn(2*group))
+		}
 		if p.shaper.holds(p.present) {
 			p.doubt.former = rate // its bursts showed no wider path
 		}

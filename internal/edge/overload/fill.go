@@ -5,6 +5,9 @@ import "math"
 // blindBurst is how many times faster than a path has been seen to pass them bursts may leave, once it has shown signs of a limit.
 const blindBurst = 1.5
 
+// layersFill is the share of a settled limit up to which layers are raised.
+const layersFill = 0.925
+
 // settled reports whether a limit has stood for a while, and no crowd's requests add to the traffic.
 func (p *path) settled() bool {
 	return p.enforced() && p.present-max(p.cutAt, p.enforcedAt) > slotsIn(2*group) && !p.requests.crowd(p.capacity()) && !p.fellBelowItsLoad()
@@ -21,21 +24,30 @@ func (p *path) forPace() Rate {
 	return Rate{c.Bits * (1 + lack/2), c.Packets * (1 + lack)}
 }
 
-// beyondSeats returns how much more of a learnt path goes to layers than to seats. Layers can be taken back, so they may fill it as they would a stated one.
-func (c *Controller) beyondSeats(capacity Rate) load {
-	if !c.path.settled() {
-		return load{}
+// forSeats returns the capacity. Behind a policer, no probe shows how many of the lowest layers' small packets would pass, so seats lead the way.
+func (p *path) forSeats() Rate {
+	c := p.capacity()
+	if p.shaper.bounds(p.present) && p.shaper.onlyBits {
+		c.Packets *= near
 	}
-	pace := c.path.forPace().Times(cruiseGain * (c.queue.fill() - fillStep))
-	more := load{bits: max(pace.Bits/c.path.capacity().Bits-admitLimit[bits], 0), packets: max(pace.Packets/c.path.capacity().Packets-admitLimit[packets], 0)}
-	if capacity.Bits < c.path.capacity().Bits {
-		more[bits] = 0
-	}
-	if capacity.Packets < c.path.capacity().Packets {
-		more[packets] = 0
+	return c
+}
+
+// beyondSeats returns how much more of a capacity goes to layers than to seats, where that is a learnt path's. Layers can be taken back.
+func (p *path) beyondSeats(capacity Rate) (more load) {
+	if learnt := p.forSeats(); p.settled() {
+		if capacity.Bits == learnt.Bits {
+			more[bits] = layersFill - admitLimit[bits]
+		}
+		if capacity.Packets == learnt.Packets {
+			more[packets] = layersFill - admitLimit[packets]
+		}
 	}
 	return more
 }
+
+// hasLayers reports whether higher layers could try a wider path, in place of seats.
+func (p *path) hasLayers() bool { return p.wanted.Bits > disproofRatio*p.lowest.Bits }
 
 // wary reports whether viewers want more than the path has been seen to pass, although most have had trouble with its fastest bursts.
 func (p *path) wary() bool {
