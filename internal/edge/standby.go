@@ -23,8 +23,8 @@ import (
 // together, each has heard that of its backups before it would hand over at source.StarvedAfter.
 const feedLostAfter = source.StarvedAfter / 2
 
-// A migration waits this long for room, if its client is a stock one or ours.
-const stockRoomWait, ownRoomWait = 2 * time.Second, 200 * time.Millisecond
+// A migration waits this long for room if its client is ours. A stock client's waits for backup.StockWait, or drainRoomWait at an edge that drains.
+const ownRoomWait, drainRoomWait = 200 * time.Millisecond, 2 * time.Second
 
 // ownTurnWait is how long after the lease's end one of our clients waits for its turn, at this edge or at its next backup.
 // Turns take that long only for a stream of few packets, whose viewers bear a silence of 1.75 s before they ask again.
@@ -84,7 +84,7 @@ func (s standby) TakeOver(m backup.Migration) error {
 		return nil
 	}
 	// Bookings are settled several times a second. A client that asks again by itself waits for that only until it would.
-	patience, notYet, hasRoom := stockRoomWait, backup.ErrNoRoomYet, errors.Is(err, errAwaitsTurn)
+	patience, notYet, hasRoom := backup.StockWait, backup.ErrNoRoomYet, errors.Is(err, errAwaitsTurn)
 	if hasRoom {
 		notYet = backup.ErrNoTurnYet
 	}
@@ -95,6 +95,8 @@ func (s standby) TakeOver(m backup.Migration) error {
 		patience = ownRoomWait
 	case hasRoom: // its turn comes no later than its goodbye would
 		return notYet
+	case s.edge.draining.Load():
+		patience = drainRoomWait
 	}
 	if signal.IsRefusal(err) && mono.Now().Sub(m.StoppedAt) < m.Postponed+patience {
 		return notYet

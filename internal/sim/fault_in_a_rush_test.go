@@ -3,6 +3,7 @@ package sim
 import "time"
 
 func init() {
+	provoke("an-edge-is-cut-under-a-flood", edgeIsCutInARush, lateStart, 60, refusedMove+` as "measuring"`)
 	schedules["edge-fails-in-a-rush"] = schedule{edgeFailsInARush, 12}
 	schedules["edge-heals-in-a-rush"] = schedule{edgeHealsInARush, 0}
 	knownIssues["an-edge-heals-under-a-flood"] = knownIssue{"edge-heals-in-a-rush", lateStart, 4, 40}
@@ -30,4 +31,14 @@ func edgeHealsInARush(w *world) {
 	time.Sleep(between(w, time.Second, 4*time.Second))
 	mend()
 	time.Sleep(4 * time.Second)
+}
+
+// edgeIsCutInARush has newcomers wait at the doors while two edges measure their paths. The third has room, and viewers cannot reach it.
+func edgeIsCutInARush(w *world) {
+	capacity := w.startRedundant(oneOf(w, bits, packets), 3)
+	w.seat(capacity, between(w, 0.2, 0.4))
+	w.cut(w.edges[0], oneOf(w, viewers, toViewers, fromViewers))
+	time.Sleep(between(w, 0, time.Second))
+	w.arrive(between(w, 1, 3)*capacity, between(w, time.Second, 2500*time.Millisecond))
+	time.Sleep(6 * time.Second)
 }

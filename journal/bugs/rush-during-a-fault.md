@@ -102,3 +102,8 @@ And while a neighbour is paused, an edge's calls to other nodes grow from about 
 `TestAnAnswerSaysHowLongItsOfferWasHeld` in `node` covers the header. `TestKnownIssues/an-edge-heals-under-a-flood` is expected to fail.
 
 **Review.** A model reviewer who did not write the change read the tests of these last fixes. They only add cases, and `medley`'s expected failure is as it was. The new `edge-heals-in-a-rush` runs only as an expected failure, and also excuses long gaps and refused failovers.
+
+## An offer that has waited goes to no doubted edge
+
+Of 2,000 fresh seeds of `medley`, 10 failed. In three, a newcomer had waited about 1.6 s in the lines of two edges, was refused by both, and was then granted at the third, which viewers could not reach.
+A door now leaves such an edge out once an offer has a refusal in hand and is 0.7 s old. In `an-edge-is-cut-under-a-flood`, which provokes it, that took the failing seeds from 35 of 100 to 21.

@@ -20,6 +20,8 @@ const (
 	farPatience = 1700 * time.Millisecond
 	// giveUpAfter leaves a client time to hear the reason within the 3 s that it is promised.
 	giveUpAfter = 2500 * time.Millisecond
+	// After lateOffer, too little of that is left for a session that fails to connect, and another offer.
+	lateOffer = 700 * time.Millisecond
 	// maxPolled covers a small fleet whole. In a large one the tree's hints lead to the last free seats.
 	maxPolled = 24
 	// notLiveOpinions is how many nodes must say so: one alone may have just lost its feed.
@@ -232,7 +234,21 @@ func (s *search) awaitsTheLiving() bool {
 	return false
 }
 
+// shunInHaste leaves out every node that viewers fail to reach, once a newcomer has waited for another's refusal.
+// It has no time left to fail there and still hear a reason. Offers that have just come find out when such a node is reached again.
+func (s *search) shunInHaste(now mono.Time) {
+	if s.offer.Moved || s.refusal == nil || now.Sub(s.offer.Came) < lateOffer {
+		return
+	}
+	for _, c := range s.candidates {
+		if s.pool.ledger.hasDoubtedRoom(now, c, &s.offer) && !slices.Contains(s.shunned, c.Name) {
+			s.shunned = append(s.shunned, c.Name)
+		}
+	}
+}
+
 func (s *search) choose(now mono.Time) (string, prospect) {
+	s.shunInHaste(now)
 	s.candidates = slices.DeleteFunc(s.candidates, func(c Candidate) bool {
 		return s.asked[c.Name] || c.Name == s.offer.Avoid || slices.Contains(s.shunned, c.Name)
 	})

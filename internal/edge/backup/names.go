@@ -68,6 +68,9 @@ const (
 // NeverAsks is the Stagger of a stock client.
 const NeverAsks = message.NeverAsks
 
+// StockWait is how long a stock client's session is kept without media.
+const StockWait = budget.StockWait
+
 // UnheardWait is how long a drain waits for a viewer to answer an heir.
 const UnheardWait = budget.UnheardWait
 

@@ -16,11 +16,14 @@ import (
 // between two pauses, which still gets through its share of a dead edge's sessions before their lease has run out.
 const takeoverBurst = 8
 
+// The pause between two tries grows to one part in retryPart of the wait, since an edge that has no room may have no time either.
+const retryPart = 40
+
 // reclaim is owner.Config.Reclaim.
 func (s *Service) reclaim(d *Description, last message.Lease, stoppedAt mono.Time) {
 	c := &standby.Reclaim{Description: d, Last: last, StoppedAt: stoppedAt, WonAt: mono.Now()}
 	go func() {
-		for mono.Now().Sub(c.WonAt) < budget.TransferLimit {
+		for mono.Now().Sub(c.WonAt) < budget.StockWait {
 			time.Sleep(budget.RoomRetry)
 			s.loop.Lock()
 			s.loop.RunTasks()
@@ -42,8 +45,8 @@ func (s *Service) takeOver(takeovers []*standby.Takeover) {
 	var done, failed, left int
 	var cause error
 	var pause time.Duration
-	for ; len(takeovers) > 0; time.Sleep(pause) {
-		pause = budget.RoomRetry
+	for began := mono.Now(); len(takeovers) > 0; time.Sleep(pause) {
+		pause = max(budget.RoomRetry, mono.Now().Sub(began)/retryPart)
 		takeovers = slices.DeleteFunc(takeovers, func(t *standby.Takeover) (settled bool) {
 			switch err := t.Try(); {
 			case errors.Is(err, ErrNoRoomYet):

@@ -26,6 +26,7 @@ type appeal struct {
 	dueAt     mono.Time // when it may begin, or has begun
 	sentAt    mono.Time // its latest sender report
 	late      bool      // this edge has taken the session over so late that its last owner may have won one
+	knownLost bool      // it has heard that the backup has won
 	takeOver  func()    // set once it has been won
 }
 
@@ -72,30 +73,25 @@ func (c *Cover) appeals(now mono.Time, right backup.Right, goesOn bool) bool {
 	a := &c.appeal
 	if right == backup.Send || !c.witnessed() || !c.backups.MayAppeal(now) {
 		if c.stage == appealing {
-			c.backups.DropAppeal()
 			c.sender.StopBeforeKeyframe(false)
+			c.backups.Changed()
+		}
+		if c.stage != unopposed {
+			c.backups.StayInPacts()
 		}
 		c.stage = unopposed
 		return false
 	}
 	if c.stage == unopposed {
-		a.stoppedAt = now
+		a.stoppedAt, a.knownLost = now, false
 		c.stage, a.dueAt = yielding, now.Add(max(budget.AppealAfter, budget.StallPatience+c.backups.VerdictTime()+budget.NominationTime))
 	}
 	if goesOn {
 		a.stoppedAt = now
 	}
-	if c.stage == yielding && c.flagStage == flagUp { // the backup keeps away
-		if goesOn && now < c.flag.leaveAt || !c.sender.BeginAppeal() {
-			return false
-		}
-		c.stage, a.dueAt = appealing, now
-	}
 	if c.stage == yielding {
-		// An edge whose viewer has gone to the backup would only keep that on probation. What a paused one hears on waking is old.
-		reportedAt, able := c.sender.TestifiedAt(), c.sender.FedWithin(now, source.StarvedAfter) && !c.backups.Waking(now)
-		if reportedAt < a.dueAt || !able || !c.sender.BeginAppeal() {
-			return now.Sub(a.dueAt) < budget.TestimonyWithin && (right == backup.Wait || able && now.Sub(reportedAt) < budget.ReportGap)
+		if due, waits := c.appealIsDue(now, right, goesOn); !due || !c.sender.BeginAppeal() {
+			return waits
 		}
 		c.stage, a.dueAt = appealing, now
 	}
@@ -106,11 +102,31 @@ func (c *Cover) appeals(now mono.Time, right backup.Right, goesOn bool) bool {
 		}
 	} else if goesOn && !c.sender.StopBeforeKeyframe(true) {
 		return false
-	} else if takeOver, ok := c.backups.Reclaim(now, a.stoppedAt, c.conn, c); ok {
+	} else if takeOver, ok := c.backups.Reclaim(a.stoppedAt, c.conn, c); ok {
 		a.takeOver = takeOver
 		c.session.Abandoned(audience.Migrated)
 		c.conn.Abandon()
 		return true
 	}
 	return !goesOn && now.Sub(max(a.dueAt, a.stoppedAt)) < budget.TestimonyWithin
+}
+
+// appealIsDue reports whether to begin one, and otherwise whether to wait for that. If a backup nominated itself afterwards, neither edge would get the report that it needs.
+// So the backups are first kept away: one at home by leaving its pact, and one abroad by the flag, or else by time.
+func (c *Cover) appealIsDue(now mono.Time, right backup.Right, goesOn bool) (due, waits bool) {
+	a := &c.appeal
+	if c.flagStage == flagUp {
+		return !goesOn || now >= c.flag.leaveAt, false
+	}
+	if right == backup.Quit && !a.knownLost && c.flagStage == flagUnknown { // the backup may only just have won
+		a.knownLost, a.dueAt = true, max(a.dueAt, now.Add(budget.AppealAfter))
+	}
+	// An edge whose viewer has gone to the backup would only keep that on probation. What a paused one hears on waking is old.
+	reportedAt := c.sender.TestifiedAt()
+	able := c.flagStage > flagDown || c.sender.FedWithin(now, source.StarvedAfter) && !c.backups.Waking(now)
+	reports := now.Sub(reportedAt) < budget.ReportGap
+	if able && (reports || c.flagStage > flagDown) && now >= a.dueAt.Add(-budget.NominationTime) && c.backups.LeavePacts() {
+		due = reportedAt >= max(a.dueAt, c.raiseLate(now).Add(budget.NominationTime))
+	}
+	return due, now.Sub(a.dueAt) < budget.TestimonyWithin && (right == backup.Wait || able && reports || c.flagStage > flagDown)
 }

@@ -231,7 +231,9 @@ func (c *Cover) review(now mono.Time) {
 	}
 	c.serveInterim(now)
 	c.followWitness()
-	c.findFlagDown(now)
+	if c.findFlagDown(now); c.stage == unopposed {
+		c.backups.StayInPacts()
+	}
 	c.backups.NoteSeated(c.session.Seated())
 	c.backups.NotePath(c.conn.Path())
 	c.Note(c.sender.GuardKeyframes(c.backups.Near))
@@ -243,6 +245,7 @@ func (c *Cover) HadBetterAskAgain() bool { return c.overlaps && c.sender.MissedK
 
 // waitsInVain reports whether a viewer has not migrated, long after this edge lost both its backup and most of its arbiters.
 // If the edge has had a feed all that time, those are probably gone for good, and only a new session can help.
+// But they may only be late, so a client that may never ask again is told only if they are known to have stopped.
 func (c *Cover) waitsInVain(now mono.Time) bool {
 	if !c.sender.FedWithin(now, source.StarvedAfter) || c.conn.Late() > lease.Term { // what a paused process hears on waking is old
 		c.ownedAt = now
@@ -251,7 +254,7 @@ func (c *Cover) waitsInVain(now mono.Time) bool {
 	if c.sender.LosesPackets(now) {
 		patience = lossyLeaseWait
 	}
-	return waited > longestVerdictWait || waited > patience+c.backups.VerdictTime() && !c.backups.MayGoBelow()
+	return waited > longestVerdictWait || waited > patience+c.backups.VerdictTime() && !c.backups.MayGoBelow() && (c.overlaps || c.backups.Hopeless())
 }
 
 // Dismiss tells the backups that the session is ending, which cannot be undone.

@@ -40,10 +40,12 @@ const (
 type flag struct {
 	reading  *transport.FlagReading
 	sentAt   mono.Time // the latest check about it
+	raisedAt mono.Time
 	deadline mono.Time // by which it must be seen up
 	leaveAt  mono.Time // when to begin the appeal, or to ask for a new session
 	tries    uint8     // of readings that were to find it down
 	raised   bool      // this edge has raised it
+	late     bool      // for an appeal, and not in order to go on
 }
 
 // flagged reports whether the session's next leases are to have its backups read the flag.
@@ -88,7 +90,7 @@ func (c *Cover) followFlag(now mono.Time, right backup.Right) mono.Time {
 		}
 	}
 	// It is raised again until the deadline, in case an earlier check that lowers it has been overtaken.
-	if (c.flagStage == flagRaising || c.flagStage == flagUp) && now < f.deadline && now.Sub(f.sentAt) >= budget.FlagGap {
+	if c.flagStage > flagDown && now < f.deadline && now.Sub(f.sentAt) >= budget.FlagGap {
 		f.sentAt = now
 		c.conn.SetFlag(true)
 		c.conn.ReadFlag(f.reading)
@@ -116,7 +118,16 @@ func (c *Cover) beginToRaise(now mono.Time) {
 			f.sentAt = now
 			c.conn.Check()
 		}
-	case now >= deadline.Add(-lease.FlagWithin) && c.sender.SenderHeardAt() >= cutBy && now < c.backups.LeaseEndUnderFlag(c.conn.Counts().Packets):
-		c.flagStage, c.flag = flagRaising, flag{reading: transport.NewFlagReading(), deadline: deadline}
+	case now >= deadline.Add(-lease.FlagWithin) && c.sender.SenderHeardAt() >= cutBy && now < c.backups.LeaseEndUnderFlag(c.conn.Counts().Packets) &&
+		(c.overlaps || c.backups.LeavePacts()):
+		c.flagStage, c.flag = flagRaising, flag{reading: transport.NewFlagReading(), raisedAt: now, deadline: deadline}
 	}
+}
+
+// raiseLate raises a flag that may be down, so that a backup which wins late keeps away. It returns when that was done, or zero if no backup reads it.
+func (c *Cover) raiseLate(now mono.Time) mono.Time {
+	if c.flagStage == flagDown || c.flagStage == flagMissed && !c.flag.late && c.flag.reading.Flag() != transport.FlagUp {
+		c.flagStage, c.flag = flagMissed, flag{reading: transport.NewFlagReading(), raisedAt: now, deadline: now.Add(budget.NominationTime), late: true}
+	}
+	return c.flag.raisedAt
 }

@@ -48,6 +48,8 @@ const (
 	SecondPatience = lease.RenewInterval + 100*time.Millisecond
 	// ProbeLead is how long before its claim a side begins to call the arbiters, so that the claim does not wait for that round trip.
 	ProbeLead = 50 * time.Millisecond
+	// StockWait is how long a session whose client never asks again is kept without media. That client's consent lapses after 30 s.
+	StockWait = 25 * time.Second
 	// AbandonAfter is how long a side goes on claiming a pact. Every viewer has given its session up by then.
 	AbandonAfter = 30 * time.Second
 )
@@ -65,6 +67,10 @@ const (
 	AppealGap = lease.RenewInterval
 	// FlagGap is the time between checks about a viewer's flag.
 	FlagGap = 60 * time.Millisecond
+	// FlagLife is how long an answer holds.
+	FlagLife = NominationTime / 2
+	// FlagPatience is how long a backup awaits one.
+	FlagPatience = 2 * time.Second
 	// FlagPoll is how often a backup looks for the answer.
 	FlagPoll = 10 * time.Millisecond
 	// SilentWithOwner is the longest before the end of its owner's term that a stream can have fallen silent by the same fault.
@@ -105,7 +111,7 @@ const (
 	NewsTime = 2 * time.Second
 	// UnneededLimit is how long the connection to a node is kept after its last use.
 	UnneededLimit = 2 * SweepInterval
-	// TransferLimit is how long a session is offered to a backup that does not answer. Its viewer has given it up by then.
+	// TransferLimit is how long a session is offered to a backup that does not answer, unless StockWait applies. Its viewer has asked again by then.
 	TransferLimit = 5 * time.Second
 	// ReviewInterval is how often an edge reads the list of members.
 	ReviewInterval = 500 * time.Millisecond
@@ -191,6 +197,8 @@ const (
 	PassOnWithin = 300 * time.Millisecond
 	// ExpectedWithin is how long after its zone has fallen silent an edge keeps room for a session that it has yet to seat.
 	ExpectedWithin = 2 * time.Second
+	// RecallAfter is how long a session waits for room before its other edges are asked to stand by again. Its last owner may be alive, and has room.
+	RecallAfter = 500 * time.Millisecond
 	// MigrationPoll is how often a request that waits for a migration looks again.
 	MigrationPoll = 10 * time.Millisecond
 )

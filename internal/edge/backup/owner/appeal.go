@@ -56,13 +56,29 @@ func (c *Cover) MayAppeal(now mono.Time) (may bool) {
 	return may
 }
 
-// Reclaim takes the session out of the pacts that the viewer's word does not settle, and reports whether that is done.
+// LeavePacts has the session leave them all, and reports whether only those are left that an appeal can settle.
+// A backup at home that won its pact during the appeal would stop this edge, and the one abroad could not take over either.
+func (c *Cover) LeavePacts() bool {
+	if !c.leases.appealed {
+		c.leases.appealed, c.upkeepAt = true, 0
+	}
+	return !slices.ContainsFunc(c.leases.bonds[:], func(b *bond) bool { return b != nil && !b.witnessed() })
+}
+
+// StayInPacts undoes that, for a session that this edge may serve again.
+func (c *Cover) StayInPacts() {
+	if c.leases != nil && c.leases.appealed {
+		c.leases.appealed = false
+		c.Changed()
+	}
+}
+
+// Reclaim reports whether the session has left the pacts that the viewer's word does not settle.
 // The caller must then abandon the session, and call the function once it has closed. This edge then takes it over anew.
 // It has sent no media since stoppedAt, and the viewer has had none from the backup, so it may begin at the next keyframe after its last frame.
-func (c *Cover) Reclaim(now, stoppedAt mono.Time, conn Conn, session Session) (takeOver func(), ok bool) {
+func (c *Cover) Reclaim(stoppedAt mono.Time, conn Conn, session Session) (takeOver func(), ok bool) {
 	l, owned := c.leases, c.owned()
-	l.appealed = true
-	if c.upkeep(now, conn, session); slices.ContainsFunc(l.bonds[:], func(b *bond) bool { return b != nil && !b.witnessed() }) {
+	if !c.LeavePacts() {
 		return nil, false
 	}
 	state, lineup := session.State(true), owned.lineup.Load().Lineup
@@ -77,10 +93,4 @@ func (c *Cover) Reclaim(now, stoppedAt mono.Time, conn Conn, session Session) (t
 	packed, err := message.Pack(&state)
 	last := message.Lease{Limit: limit, Lineup: &lineup, Path: conn.Path(), Secrets: state.Secrets, State: packed, Terms: state.LeaseTerms()}
 	return func() { l.owner.config.Reclaim(owned.description, last, stoppedAt) }, err == nil
-}
-
-// DropAppeal has a session that this edge may serve again go on as before.
-func (c *Cover) DropAppeal() {
-	c.leases.appealed = false
-	c.Changed()
 }

@@ -13,6 +13,7 @@ type Arrival struct {
 	owner     *Owner
 	session   *session
 	proposals proposals
+	waits     bool
 }
 
 // Adopt takes a session whose lineup has this edge as its owner.
@@ -21,8 +22,19 @@ func (o *Owner) Adopt(d *message.Description, l message.Lineup) *Arrival {
 }
 
 // Seated has the Owner look after the session's backups.
-func (a *Arrival) Seated() {
+func (a *Arrival) Seated() { a.own(false) }
+
+// Wait does so for a session that has no seat yet, so that it can be passed back to its last owner if that was only late.
+func (a *Arrival) Wait() {
+	if !a.waits {
+		a.own(true)
+	}
+}
+
+func (a *Arrival) own(waits bool) {
+	a.waits = waits
 	a.owner.loop.Post(func() {
+		a.session.unseated = waits
 		a.owner.own(a.session)
 		a.owner.sweepAt = 0 // its last owner may be able to stand by
 	})
@@ -31,8 +43,12 @@ func (a *Arrival) Seated() {
 // Failed has the session's backups told that it has ended.
 func (a *Arrival) Failed() { a.owner.loop.Post(func() { a.owner.dismiss(a.session) }) }
 
-// End withdraws the proposals to pass the session on.
-func (a *Arrival) End() { a.proposals.end() }
+// End withdraws the proposals to pass the session on, and forgets one that was never seated.
+func (a *Arrival) End() {
+	if a.proposals.end(); a.waits {
+		a.owner.loop.Post(func() { a.owner.forget(a.session) })
+	}
+}
 
 // Taker is a backup to which an Arrival could be passed on.
 type Taker struct {
@@ -63,7 +79,7 @@ func (t Taker) Promises(now mono.Time) bool {
 // Give sends the backup the session, with the last lease of the edge that served it until some time.
 func (t Taker) Give(last message.Transfer, stoppedAt mono.Time) {
 	last.Lease.Hold, last.Lease.Lineup, last.Lease.Path = t.hold(), &t.lineup.Lineup, udp.Ends{}
-	t.arrival.owner.give(t.lineup, t.place, transfer{last, stoppedAt})
+	t.arrival.owner.give(t.lineup, t.place, transfer{Transfer: last, stoppedAt: stoppedAt})
 }
 
 func (t Taker) hold() message.HoldID {

@@ -68,6 +68,7 @@ func (o *Owner) Publish(now mono.Time, of *peer.Peer) (changed bool) {
 	view := peerView{process: p.Process, usable: o.usable(now, p), serving: p.Condition.Serving, extends: p.Extends, silent: p.Silent(), far: p.Process != 0 && p.RoundTrip > budget.NearRoundTrip}
 	if t := p.pact; t != nil {
 		t.winnable.Store(p.CouldWin(t.arbiters))
+		t.hopeless.Store((p.Gone() || p.Process != t.id.Backup) && !t.panel.CouldElect(t.id, t.id.Owner))
 		t.verdictTime.Store(int64(t.panel.VerdictTime()))
 		if t.until.Store(int64(p.side.SendUntil())); !t.ending && p.side.State() == lease.Open {
 			view.pact = t

@@ -26,6 +26,8 @@ type outbox struct {
 type transfer struct {
 	message.Transfer
 	stoppedAt mono.Time
+	givenAt   mono.Time
+	stock     bool // its client may not ask again
 }
 
 // transfer sends a session to a peer, unless that has restarted since it stood by.
@@ -39,7 +41,9 @@ func (p *backupPeer) transfer(to lease.Process, t transfer) {
 func (o *Owner) DropLapsed(now mono.Time, to *peer.Peer) {
 	p := o.backups[to.Index]
 	p.dropLapsedProposals(now)
-	p.transfers = slices.DeleteFunc(p.transfers, func(t transfer) bool { return now.Sub(t.stoppedAt) > budget.TransferLimit })
+	p.transfers = slices.DeleteFunc(p.transfers, func(t transfer) bool {
+		return now.Sub(t.givenAt) > budget.TransferLimit && (!t.stock || p.Gone() || now.Sub(t.stoppedAt) > budget.StockWait)
+	})
 }
 
 // HungUp notes that a peer is no longer called. Its standbys close by themselves.

@@ -162,6 +162,11 @@ func (c *Cover) VerdictTime() (longest time.Duration) {
 	return longest
 }
 
+// Hopeless reports whether one of the session's pacts has lost its backup and so many arbiters that this edge can never win it.
+func (c *Cover) Hopeless() bool {
+	return slices.ContainsFunc(c.pacts[:], func(t *pact) bool { return t != nil && t.hopeless.Load() })
+}
+
 // Near reports whether the session has backups, and all of them are so near that a frame can wait for a renewal.
 func (c *Cover) Near() bool {
 	owned := c.owned()

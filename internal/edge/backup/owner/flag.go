@@ -24,11 +24,11 @@ func (t *pact) flagWindow() time.Duration {
 	return t.patience - budget.OwnerPatience + lease.FlagWithin
 }
 
-// FlagWindow returns when the first of the flagged leases' terms ends, and by when the flag must be seen up. Both are mono.Never if there is no such lease.
+// FlagWindow returns when the first of the flagged leases' terms ends, and by when the flag must be seen up. Both are mono.Never if there is no such lease, or the node is stopping.
 func (c *Cover) FlagWindow() (lapse, deadline mono.Time) {
 	lapse, deadline = mono.Never, mono.Never
 	for _, b := range c.leases.bonds {
-		if b == nil || !b.flagged() {
+		if b == nil || !b.flagged() || c.leases.owner.config.Context.Err() != nil {
 			continue
 		}
 		if until := mono.Time(b.pact.until.Load()); until != mono.Never {

@@ -160,12 +160,13 @@ func (c *Cover) HandOver(now mono.Time, conn Conn, session Session, motive Motiv
 	last := message.Lease{Hold: hold, Limit: terms.Limit, Lineup: &l.Lineup, Path: conn.Path(), Secrets: state.Secrets, State: message.PackLater(&state), Added: state.Added, Terms: state.LeaseTerms()}
 	held.search.end()
 	l.peers[heir].ample.Add(-1)
-	held.owner.give(l, heir, transfer{message.Transfer{Lease: last}, mono.Now()})
+	held.owner.give(l, heir, transfer{Transfer: message.Transfer{Lease: last}, stoppedAt: mono.Now()})
 	return true
 }
 
 // give sends a session to the backup at one of its places. Any goroutine may call it.
 func (o *Owner) give(l *lineup, place int, t transfer) {
+	t.givenAt, t.stock = mono.Now(), l.Stock
 	l.peers[place].room.Add(-1)
 	o.handedOver.Add(1)
 	o.loop.Post(func() { l.peers[place].transfer(l.Places[place].Process, t) })

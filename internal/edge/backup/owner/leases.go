@@ -27,7 +27,7 @@ type leases struct {
 	withheld   bool                               // it is to be in no pact, although its backups stand by
 	postponed  bool                               // see Cover.Postpone
 	inherited  bool                               // it has come from another edge
-	appealed   bool                               // its viewer has backed this edge, so it leaves all pacts
+	appealed   bool                               // it leaves all pacts for an appeal
 	probation  uint64                             // its limit until the viewer has backed this edge, or zero. It enters no pact meanwhile
 	flagged    bool                               // as of the latest lease
 	covered    bool                               // a backup could take over

@@ -34,6 +34,7 @@ type pact struct {
 	grantedAt   atomic.Int64  // when the latest granted renewal was sent
 	hurried     atomic.Bool   // a keyframe waits for the next renewal
 	winnable    atomic.Bool   // the backup reaches enough of the arbiters
+	hopeless    atomic.Bool   // the processes of the backup and of too many arbiters have ended
 	verdictTime atomic.Int64  // as Panel.VerdictTime
 	closed      chan struct{} // once until shows who has won
 

@@ -38,7 +38,7 @@ func (o *Owner) restore(now mono.Time, owned *session) {
 			paths = append(message.LikelyPaths(*viewer, p.Candidates), paths...)
 		}
 		if paths != nil {
-			p.introduce(&introduction{Introduction: message.Introduction{Description: owned.description, Paths: paths, Selected: i == l.Selected && i > l.Owner}, session: owned, place: i})
+			p.introduce(&introduction{Introduction: message.Introduction{Description: owned.description, Paths: paths, Selected: i == l.Selected && (i > l.Owner || owned.unseated)}, session: owned, place: i})
 		}
 	}
 }

@@ -23,6 +23,7 @@ type session struct {
 	onProbation atomic.Bool                            // its other edges are left alone, since the last owner may still have it
 	recalls     []recalls                              // by place
 	introducing int                                    // how many introductions are under way
+	unseated    bool                                   // it waits for room, and this edge has not nominated itself
 	dismissed   bool                                   // its backups are no longer needed
 	counted     backupPair                             // the backups in whose counts it is
 	gone        bool                                   // it has ended, or left this edge

@@ -121,6 +121,17 @@ func (n *Panel) probe(now mono.Time, pact lease.Pact, side lease.Process) bool {
 	return heard.Winner(&n.voters, pact) == side
 }
 
+// CouldElect reports whether a side would win with the votes of all the arbiters that are not known to have stopped.
+func (n *Panel) CouldElect(pact lease.Pact, side lease.Process) bool {
+	var votes lease.Tally
+	for i, p := range n.peers {
+		if !p.Gone() && p.Process == n.voters[i].Process {
+			votes[i] = side
+		}
+	}
+	return votes.Winner(&n.voters, pact) == side
+}
+
 // Peers returns the arbiters.
 func (n *Panel) Peers() []*Peer { return n.peers }
 

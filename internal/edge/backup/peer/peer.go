@@ -89,6 +89,9 @@ func (p *Peer) Failed(calledAt mono.Time, refused bool) {
 // Silent reports whether the peer is out of reach, and its process may still be running.
 func (p *Peer) Silent() bool { return p.Health == Down && p.Listed && !p.refuses }
 
+// Gone reports whether the peer's process is known to have ended.
+func (p *Peer) Gone() bool { return p.Health == Down && !p.Silent() }
+
 // HungUp notes that the peer is no longer called.
 func (p *Peer) HungUp() { p.Health = Untried }
 

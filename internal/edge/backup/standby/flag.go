@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"errors"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -21,9 +22,10 @@ var (
 type flagCheck struct {
 	reading      *transport.FlagReading // nil until it has begun
 	sentAt, ends mono.Time
+	downAt       mono.Time // when it was found down
 }
 
-// readFlag returns nil once the owner is known to have stopped with its term.
+// readFlag returns nil once the owner is known to have stopped with its term, and to be making no appeal.
 func (t *Takeover) readFlag(now mono.Time) error {
 	f, r := &t.flag, t.replica
 	switch {
@@ -31,9 +33,10 @@ func (t *Takeover) readFlag(now mono.Time) error {
 		return nil
 	case now < t.migration.StoppedAt.Add(r.latest.FlagWindow):
 		return ErrAwaitsFlag
-	case f.reading == nil:
-		f.reading, f.ends = transport.NewFlagReading(), t.migration.NominationsEnd(now)
+	case f.reading == nil, f.downAt != 0 && now.Sub(f.downAt) > budget.FlagLife:
+		*f = flagCheck{reading: transport.NewFlagReading(), ends: max(t.migration.NominationsEnd(now), now.Add(budget.FlagPatience))}
 	case f.reading.Flag() == transport.FlagDown:
+		f.downAt = cmp.Or(f.downAt, now)
 		return nil
 	case f.reading.Flag() == transport.FlagUp || now >= f.ends:
 		r.standby.Close()

@@ -71,6 +71,7 @@ type Takeover struct {
 	replica     *replica
 	passOnUntil mono.Time // zero if this edge has heard the viewer
 	flag        flagCheck
+	wonAt       mono.Time
 }
 
 // takeover turns a replica into a session of this edge.
@@ -82,7 +83,7 @@ func (b *Backup) takeover(r *replica, stoppedAt mono.Time, handedOver bool) *Tak
 	}
 	arrival := b.config.Adopt(r.description, l)
 	b.arriving[r.id.Session] = r
-	t := &Takeover{replica: r, migration: Migration{
+	t := &Takeover{replica: r, wonAt: mono.Now(), migration: Migration{
 		Sealed: lease.Past(r.latest.Limit), StoppedAt: stoppedAt, StatedAt: r.notedAt, HandedOver: handedOver, Promised: b.promised(mono.Now(), r.id),
 		Viewer: r.latest.Path.Peer, Renomination: l.Renominations, Failures: l.Failures, OnProbation: r.latest.Witnessed, Arrival: arrival,
 	}}
@@ -123,10 +124,15 @@ func (t *Takeover) Stagger() time.Duration { return t.replica.description.Stagge
 // Try has the edge go on with the session. After ErrNoRoomYet, it is to be passed on or tried again.
 func (t *Takeover) Try() error {
 	err := t.seat()
-	if err == nil {
-		t.migration.Arrival.Seated()
-	} else if !errors.Is(err, ErrNoRoomYet) && !errors.Is(err, ErrAwaitsFlag) && !errors.Is(err, ErrOwnerGoesOn) {
-		t.migration.Arrival.Failed()
+	switch arrival := t.migration.Arrival; {
+	case err == nil:
+		arrival.Seated()
+	case errors.Is(err, ErrNoRoomYet):
+		if t.Stagger() >= message.NeverAsks && mono.Now().Sub(t.wonAt) >= budget.RecallAfter {
+			arrival.Wait()
+		}
+	case !errors.Is(err, ErrAwaitsFlag) && !errors.Is(err, ErrOwnerGoesOn):
+		arrival.Failed()
 	}
 	return err
 }
@@ -139,10 +145,10 @@ func (t *Takeover) seat() error {
 	if r.lapsed {
 		return errLapsed
 	}
+	if err := t.readFlag(mono.Now()); err != nil {
+		return err
+	}
 	if m.Viewing == nil {
-		if err := t.readFlag(mono.Now()); err != nil {
-			return err
-		}
 		if m.Viewing, m.Secrets = new(message.Viewing), r.latest.Secrets; r.latest.Terms != nil {
 			m.Terms = *r.latest.Terms
 		}

@@ -112,10 +112,16 @@ func (b *Backup) claimAt(now mono.Time, o *ownerState) mono.Time {
 	if o.closedAt != 0 {
 		due = min(due, max(b.silentAt(o, budget.ClosedPatience), b.loop.Clock.After(o.closedAt, budget.RedialTime+o.allowance)))
 	}
-	if now >= due && b.hasNothingAtStake(o) {
+	if now >= due && (b.hasNothingAtStake(o) || o.closedAt == 0 && b.isShut() && now < b.silentAt(o, budget.StockWait)) {
 		return mono.Never
 	}
 	return due
+}
+
+// isShut reports whether this edge could seat nobody. It would only take the sessions from an owner that may be late, and their other backup needs no claim of this one's.
+func (b *Backup) isShut() bool {
+	condition := b.edge.Condition()
+	return condition.Willing && condition.Room <= 0
 }
 
 // hasNothingAtStake reports whether this edge could neither take over nor abort any session by winning an owner's pact.
