@@ -44,7 +44,7 @@ func Judge(view status.Fleet, viewers int, trails []status.Trail) status.Verdict
 		j.stream(stream)
 	}
 	for _, feed := range view.Feeds {
-		if slices.Contains([]status.FeedState{status.FeedImpaired, status.FeedRefused, status.FeedLost}, feed.State) {
+		if feed.State.Troubled() {
 			j.fail(feed.Broadcast+"/"+feed.Stream, fmt.Sprintf("its feed at the gateway %s is %s", feed.Gateway, feed.State), cmp.Or(feed.Detail, "See that the gateway runs, and reaches a front door."))
 		}
 	}
