@@ -143,7 +143,7 @@ func newStopwatch(b *testing.B) *stopwatch {
 	settings.SetIPFilter(net.IP.IsLoopback)
 	s, api := &stopwatch{starts: map[string][]time.Time{}}, webrtc.NewAPI(webrtc.WithSettingEngine(settings))
 	s.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if w.Header().Set("Spillway-Origins", "2"); r.Method != http.MethodPost {
+		if w.Header().Set("Spillway-Origins", "2"); r.Method != http.MethodPost || !strings.HasPrefix(r.URL.Path, "/whip/") {
 			return
 		}
 		peer, timed := testkit.Must(api.NewPeerConnection(webrtc.Configuration{})), strings.HasSuffix(r.URL.Query().Get("label"), "first")

@@ -178,10 +178,6 @@ func (v *videoRoute) mend(f *flaw, latest feed.Packet) error {
 
 // admit gives a conversion its cores and its layer, or returns why it cannot. Only unplayable video is made smaller to fit.
 func (v *videoRoute) admit(f *flaw) error {
-	if f.playable && v.beside != nil && v.beside.lines < v.survey.height() {
-		return errNoCores
-	}
-	v.stopBeside()
 	switch _, readable := ffmpeg.DefaultLadder.From(v.track.Codec); {
 	case !readable:
 		return errNoDecoder
@@ -189,6 +185,10 @@ func (v *videoRoute) admit(f *flaw) error {
 		return v.tools.noH264
 	case f.playable && v.mostLines != math.MaxInt:
 		return errTooSlow
+	case f.playable && v.beside != nil && v.beside.lines < v.survey.height():
+		return errNoCores
+	}
+	switch v.stopBeside(); { // whose cores it takes
 	case !v.claim(!f.playable):
 		return errNoCores
 	case f != errHEVC && !v.out.setCodec(v.layer, media.H264):
