@@ -1,6 +1,6 @@
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
-import { changeover, isBefore, later } from '../assets/player/cursor.js';
+import { changeover, isBefore, later, outlivesDrain } from '../assets/player/cursor.js';
 
 const LAST = 2 ** 32 - 1;
 
@@ -62,4 +62,12 @@ test('a line in another publication is not shown if the old one has played since
 
 test('a line in another publication is shown at once if the edge was told of the last frame', () => {
   assert.equal(changeover({ cursor: 100, publication: 11, movedAt: 0, running: false }, { after: 100, askedAt: 10, publication: 13, first: 900, cursor: 900 }), 'show');
+});
+
+test('a drain counts only while the frames past its cursor carry it', () => {
+  assert.equal(outlivesDrain({ cursor: 9000, handover: 6000 }, 9000), false);
+  assert.equal(outlivesDrain({ cursor: 3000, handover: 6000 }, undefined), false);
+  assert.equal(outlivesDrain({ cursor: 9000 }, 3000), false);
+  assert.equal(outlivesDrain({ cursor: 9000, handover: 6000 }, 3000), true);
+  assert.equal(outlivesDrain({ cursor: 9000, handover: 6000 }, undefined), true);
 });

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/media"
@@ -370,6 +372,22 @@ func (s *session) noteDrain(now mono.Time, picture *receiveTrack, timestamp uint
 		}
 	}
 	s.handOverAt = min(s.handOverAt, now)
+}
+
+// outlivesDrain reports whether a packet lies past a drain's cursor, and does not carry it. It is then from a backup
+// that has taken the session over without hearing of the drain, and that will not stop where the next edge begins.
+func (t *receiveTrack) outlivesDrain(header *rtp.Header) bool {
+	return t.handOver.set && !t.handOver.covers(header.Timestamp) && !slices.Contains(header.CSRC, t.handOver.timestamp)
+}
+
+// forgetDrain keeps the viewer at such a backup. If its next session is under way already, this one ends where that was told to begin.
+func (s *session) forgetDrain() {
+	for t := range s.pictures() {
+		t.handOver = cursor{}
+	}
+	if next := s.viewer.successor; next == nil || next == s {
+		s.handOverAt = mono.Never
+	}
 }
 
 // replaces reports whether s has taken over every line that old has shown.

@@ -38,6 +38,35 @@ func TestNothingIsShownThatAnOfferUnderWayAsksFor(t *testing.T) {
 	}
 }
 
+// The draining edge has told the viewer to move, and its backup takes the session over without hearing of that.
+func TestABackupThatPlaysPastADrainShowsNothingThatTheNextEdgeSends(t *testing.T) {
+	for _, granted := range []bool{true, false} {
+		inWorld(t, func(w *world) {
+			w.run(time.Second)
+			w.door = func(string) (*dial.Grant, error) {
+				if !granted {
+					return nil, nil
+				}
+				grant := w.grant()
+				w.edges[len(w.edges)-1].slowKeys = 900 * time.Millisecond
+				return grant, nil
+			}
+			cursor := w.live() + 5
+			w.edges[0].drainAfter = cursor
+			w.run(160 * time.Millisecond)
+			w.edges[0].drainAfter = 0
+			w.run(800 * time.Millisecond)
+			if last := w.frames[len(w.frames)-1].number; granted {
+				within(w.t, "last frame before the next session", last, cursor, cursor)
+			} else {
+				within(w.t, "last frame at the backup", last, w.live()-2, w.live())
+			}
+			w.run(3 * time.Second)
+			within(w.t, "last frame", w.frames[len(w.frames)-1].number, w.live()-2, w.live())
+		})
+	}
+}
+
 func TestASilenceThatPassedCostsALaterDrainNoFrame(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.run(time.Second)

@@ -113,7 +113,9 @@ func (t *receiveTrack) receivePlain(now mono.Time, header *rtp.Header, payload [
 	if newest {
 		t.highest = header.SequenceNumber
 	}
-	t.readCSRCs(now, header)
+	if t.readCSRCs(now, header); len(payload) > 0 && t.outlivesDrain(header) {
+		s.forgetDrain()
+	}
 	t.readPlayoutDelay(now, header)
 	if t.heard = now; t.backlog.since == 0 && !t.audio {
 		t.backlog = backlog{since: now, bytes: s.bytes}

@@ -38,6 +38,17 @@ export function later(first, second) {
  */
 
 /**
+ * Whether a line has gone past a drain's cursor with frames that do not carry it. They are then from a backup that has
+ * taken the session over without hearing of the drain, and that will not stop where the next edge begins.
+ * @param {Shown} line
+ * @param {number | undefined} markedAt the timestamp of its last frame that carried a cursor
+ */
+export function outlivesDrain({ cursor, handover }, markedAt) {
+  const last = later(handover, markedAt);
+  return handover !== undefined && last !== undefined && cursor !== undefined && isBefore(last, cursor);
+}
+
+/**
  * Whether a new line may be bringing pictures that the old one has shown since the request. Its own
  * stamps do not tell, but it began after the cursor that it was given, and has gained on them since.
  * @param {Shown} shown

@@ -1,5 +1,5 @@
 import { pickCodecs } from '../common/sdp.js';
-import { later } from './cursor.js';
+import { later, outlivesDrain } from './cursor.js';
 import { SEIQueue } from './sei-queue.js';
 import { tapSEI } from './sei.js';
 
@@ -69,6 +69,7 @@ export class Line {
     const mark = video.cursors[0] ?? audio.cursors[0];
     this.draining ||= mark !== undefined;
     if (this.cursor !== undefined) this.handover ??= mark;
+    if (outlivesDrain(this, video.markedAt)) this.handover = undefined;
     if (stamp !== undefined && stamp !== this.soundStamp) this.heardAt = performance.now();
     this.soundStamp = stamp ?? this.soundStamp;
   }
@@ -129,8 +130,9 @@ export class Line {
  * @param {RTCRtpReceiver} receiver
  */
 function readMarks(receiver) {
-  const marks = receiver.getContributingSources().sort((a, b) => (b.rtpTimestamp - a.rtpTimestamp) | 0).map(({ source }) => source);
-  return { publication: marks.find((mark) => mark % 2 === 1), cursors: marks.filter((mark) => mark % 2 === 0) };
+  const marks = receiver.getContributingSources().sort((a, b) => (b.rtpTimestamp - a.rtpTimestamp) | 0);
+  const cursors = marks.filter(({ source }) => source % 2 === 0);
+  return { publication: marks.find(({ source }) => source % 2 === 1)?.source, cursors: cursors.map(({ source }) => source), markedAt: cursors[0]?.rtpTimestamp };
 }
 
 /**
