@@ -3,7 +3,7 @@
 Code: `edge/cache/lender.go`, `media/loan.go`, `cascade/feed/frames.go`.
 
 **Problem.** A collection makes a busy edge's frames late, and an edge of one core [collected three times](rare-collections.md) from the surge on.
-It made 7 to 8 MB of garbage a second. The feed's copy of each chunk was 59% of that, and the chunks' structs and the lists of payloads 5% more.
+It made 7 to 10 MB of garbage a second. The feed's copy of each chunk was 59% of that, and the chunks' structs and the lists of payloads 5% more.
 
 Reuse had twice been rejected, because a mistake in a frame's lifetime would be a wrong picture.
 
@@ -29,8 +29,8 @@ Three schedules gave the same log as before, byte for byte.
 
 | | Before | After |
 |---|---|---|
-| Garbage of a steady edge, MB a second: in all; by the feed | 7.5; 4.9 | 3.2; 1.1, with two forced collections that emptied the pools |
-| Collections on a survivor from 28 s on, with 800 viewers a core | 2 or 3, in 15 edges | 1 or 2, in 8 edges |
+| Garbage of a steady edge, MB a second: in all; by the feed | 10; 6.7, just after a surge | 3.2; 1.0, with two forced collections that emptied the pools |
+| Collections on a survivor from 28 s on, with 800 viewers a core | 2 or 3, in 12 edges | 1 or 2, in 8 edges |
 
 The first row's edges had 1,000 and 375 viewers. What is left is the controller's feedback, gossip, backups' snapshots and joins.
 
