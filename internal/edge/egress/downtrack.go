@@ -167,6 +167,15 @@ func (l *DownTrack) FrameOf(wire uint16) *media.Frame {
 	return f.Frame
 }
 
+// RestOfFrame is FrameOf, and also returns how many packets of the frame there are from that one on.
+func (l *DownTrack) RestOfFrame(wire uint16) (*media.Frame, int) {
+	f, seq := l.recall(wire)
+	if f.Frame == nil {
+		return nil, 0
+	}
+	return f.Frame, max(len(f.Payloads)-int(seq-f.first), 1) // a migration's jump may follow the frame
+}
+
 func (l *DownTrack) recall(wire uint16) (sentFrame, repair.Seq) {
 	seq := l.seq.Nearest(wire)
 	if seq >= l.seq {

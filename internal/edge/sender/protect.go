@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/media"
 )
 
 const (
@@ -43,25 +42,28 @@ func (tx *Sender) protect(now mono.Time, s *stream) {
 		return
 	}
 	copied := now.Sub(tx.repairs.namedSince) <= lossMemory && !tx.shared.behind() && tx.repairGrace() == ampleGrace
-	for noted := (*media.Frame)(nil); seq != p.next; seq++ {
-		f := s.video.FrameOf(seq)
+	// It goes frame by frame, since all who catch up come here, and all viewers of an edge that is late.
+	for seq != p.next {
+		f, rest := s.video.RestOfFrame(seq)
 		if f == nil {
 			return
 		}
-		if tx.repairs.unheard {
-			if f.Key {
-				p.copies = append(p.copies, plannedCopy{seq, now.Add(keyCopyGap)})
+		packets := uint16(min(rest, int(p.next-seq)))
+		if !tx.repairs.unheard {
+			sent := tx.delivery(now, s, f)
+			if s.drift.note(sent); copied && !f.Key && sent.lateness < tooLate && sent.lateness+tx.link.RoundTrip() >= lastLive {
+				p.plan(seq, packets, now.Add(copyGap))
 			}
-			continue
+		} else if f.Key {
+			p.plan(seq, packets, now.Add(keyCopyGap))
 		}
-		sent := tx.delivery(now, s, f)
-		if f != noted {
-			s.drift.note(sent)
-			noted = f
-		}
-		if copied && !f.Key && sent.lateness < tooLate && sent.lateness+tx.link.RoundTrip() >= lastLive {
-			p.copies = append(p.copies, plannedCopy{seq, now.Add(copyGap)})
-		}
+		seq += packets
+	}
+}
+
+func (p *protection) plan(first, packets uint16, due mono.Time) {
+	for i := range packets {
+		p.copies = append(p.copies, plannedCopy{first + i, due})
 	}
 }
 
