@@ -31,4 +31,44 @@ A model of a card completes frames late and in any order. The lab's judge verifi
 
 ## Measured on the stand-in
 
-`spillway-lab bench --only ring` took 510 to 590 µs for a second of each of 800 viewers on a Zen 3 guest, against 592 to 622 on the card with offload.
+The target was 2,000 clean viewers a core **on Zen 5**, which is 2,500 on a core that survives the surge. Only a 32-core Zen 3 guest could be had, with socket buffers of 8 MB. **The target was missed there by about half, and the ring gained little over a card with offload.**
+The stand-in burns 50 ns a packet as a driver.
+
+`spillway-lab bench --only ring` gives the µs for a second of each of 1,200 viewers. The runs alternated.
+
+| | Runs | The card with offload, straight after |
+|---|---|---|
+| **As built:** sealed in place, with `PREFETCHW` ahead | 618, 598, 478 | 563, 770, 530 |
+| Sealed in the cache, and streamed out with `MOVNTDQ` ([the patch](zero-copy-ring.patch)) | 546, 566, 507 | 617, 546, 568 |
+
+Streaming lies within the spread, and would take frames out of a cache from which a real card may read them, so it was left out.
+Single runs under `perf`, before the stand-in had huge pages, gave 610 as built, 673 without the prefetch, and 635 when the oldest free block was taken and not the newest.
+
+In the `surge` rows one core meets what a survivor meets. A pass is 99% clean, with p99s of 100 ms for delay and 500 ms for first frames. The headline would be four fifths of these audiences, and was not run.
+
+| Stand-in | Viewers | Passed | Clean | Delay p99, ms |
+|---|---|---|---|---|
+| Ring; with streaming | 1,250 | 2 of 2 | 100% | 70; 69 |
+| Ring, on small pages, under `perf` or with the oldest block, while the host held the guest up | 1,500 | 0 of 2 | 70, 72% | 307, 287 |
+| Ring, on small pages, before the edge's later savings | 2,500 | 0 of 3 | 48, 66, 71% | 263 to 283 |
+| Card with offload | 1,250 | 1 of 1 | 100% | 77 |
+| Card without | 400 | 0 of 1 | 96% | 241 |
+| | 480 | 0 of 1 | 75% | 135 |
+
+So the ring gives a card without offload, which failed at 400, what a card with offload has. The target of 480 a core without offload needs 600 in this row, and was missed too. Nothing here changes that path.
+
+## How far from the roofline
+
+| Part of 610 µs, under `perf` | µs | On Zen 5, by the prototype |
+|---|---|---|
+| Sealing | 195 | 114 |
+| The emulated driver | 45 | 40 |
+| Prefetching, headers, descriptors and the lookup of the flow | 75 | 23 |
+| The rest of ticks | 125 | 92 |
+| Feedback | 75 | 72 |
+| The feed, naps and the rest | 95 | 67 |
+
+I had expected the prototype's third off. But Zen 3 seals with AVX2, at about twice the cost, and sealing is the same on every path. The ring's own work is also three times the prototype's.
+The likely cause is that it writes to lines which the stand-in's threads have just read on other core complexes. That was not shown, and a real card may do better or worse.
+
+For 2,500 viewers a core that is 76% busy has 304 µs each. Sealing, the driver and reading feedback already take more on Zen 3.

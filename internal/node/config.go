@@ -49,7 +49,7 @@ type Config struct {
 	NoMigration   bool     `help:"Give this edge's sessions no backup edges, and back up no others. Viewers must then ask again when their edge fails or drains."`
 	BothRelays    bool     `help:"Feed this edge from two relays at once, so that a slow or dead one delays nothing. It doubles what the relays send to it."`
 	Unsegmented   bool     `help:"Send to viewers packet by packet, at several times the CPU cost: for a network card that mishandles segmented sends."`
-	XDP           string   `name:"xdp" placeholder:"DEVICE" help:"Send an edge's media through zero-copy AF_XDP rings of this network card, past the kernel and its firewall."` // It saves a third of a viewer's cost on a stand-in, and is off since no real card has been tried. Turn it on where cores run out before the link does (journal/zero-copy-ring.md).
+	XDP           string   `name:"xdp" placeholder:"DEVICE" help:"Send an edge's media through zero-copy AF_XDP rings of this network card, past the kernel and its firewall."` // On a stand-in it costs no more than a card with UDP segmentation, which is under half of what one without does. It is off since no real card has been tried. Turn it on where such a card's cores run out before its link does (journal/zero-copy-ring.md).
 	Public        bool     `help:"Let anyone watch at this front door, without a token."`
 	RevokedFile   string   `placeholder:"FILE" help:"Lists holders and tokens to shut out, one a line. It is read again every second."`
 	TokenKeys     string   `placeholder:"FILE|URL" help:"Also accept watch tokens that are signed with RS256, ES256 or EdDSA by the keys of this JWKS."`
