@@ -15,7 +15,7 @@ var (
 	cost         = runSpec{Scenario: "bench/cost"}
 	costOff      = cost.sized(300, 0).withoutOffload()
 	// So many that an edge saves what it can even on a ring.
-	busy = cost.sized(1200, 0)
+	busy = cost.sized(1200, 1)
 
 	mix       = runSpec{Scenario: "bench/mix"}
 	stream    = runSpec{Scenario: "one-stream", Viewers: 2500, Elastic: true}
