@@ -45,3 +45,27 @@ and 0.1 to 0.4 with a process of the lowest priority spinning on each core. `--a
 | Run | Build | Left out by `fit` | Verdict | Core-hours |
 |---|---|---|---|---|
 | `zone`, 500,000 | 441912ee | 13 of 255: 5.1, 5.3, 5.4, 5.5, 6.2, 6.7, 7.1, 7.8, 10.5, 12.2, 12.6, 14.1 and 26.4% | None. The first machine had not finished after 400 s, and the machines were given up before its files had been copied. That was our mistake | 180 |
+| `zone`, 500,000 on 225 edges | 31852621 | 24 of 255: 5.1, 5.3, 5.5, 5.6, 5.7, 6.1, 6.6, 6.7, 6.7, 6.8, 7.3, 7.8, 8.6, 9.1, 9.1, 9.5, 9.5, 9.7, 9.7, 12.7, 15.4, 17.2, 19.1 and 20.2% | **Collapsed** at the zone's loss, and did not recover. Shards lagged by seconds, so it is void too | 127 |
+| `breadth`, 400,000 on 79 edges | d4fe971b | 11 of 109: 6.1, 6.9, 7.6, 7.7, 8.3, 8.9, 11.5, 12.0, 13.8, 21.2 and 33.2%. That was one more than there were spares | **Collapsed** from 66 s on. Void, with 0.60% clean | 68 |
+
+Both had `--awake`. The 459 nodes of the first knew each other 6 s after their start.
+
+### How they collapsed
+
+Both went the same way, and the guests' network set it off.
+
+1. A machine's tunnel fills. In `breadth` those of the edges with visitors did, at the end of the surge. In `zone`, hosts stole up to half of a few guests, and the slowed edges had no time to spare, since 48 pacts cost an edge 0.4 cores and 4,000 packets a second here.
+2. Its edge is rightly found degraded, and hands its viewers over. In this layout that moves them from loopback onto the tunnels, which it does not in a real fleet. 74 edges of `zone` were degraded at some time. In `breadth`, a typical machine went from 30,000 packets a second to over 100,000 within 10 s.
+3. Calls are now late everywhere, so leases lapse, and edges that are well stop sending. Backups take them for dead: the logs have 4,270 takeovers in `zone`, and 5,401 in `breadth`.
+4. Backups that had won sessions ended them, for want of processor time, a feed or a turn. Stock players then stayed dark although their first edge was alive.
+5. Two thirds of the audience are our own clients, who ask again after 1.25 s of silence. They also ask other machines' doors, and keep the tunnels full. A door went from 0.1 cores to about 1.
+
+The first two steps belong to the test bed, but a real link can fill too, and the last three are the product's. The earlier `breadth` ran on Zen 5 guests, and before edges could be degraded. We did not run that build on these guests, so we cannot say which change matters more.
+
+| Finding | Outcome |
+|---|---|
+| Our clients showed frames twice after a drain that a backup had overtaken | [Fixed](bugs/backup-plays-past-a-drain.md) |
+| A lost packet nearly always cost a lease | [Late calls are nudged](nudges.md) |
+| The judge took minutes over a collapse, which is probably why the first run gave no verdict | It now stops weighing a refusal once it has seen room |
+
+Every other flaw in `breadth` but three, which one client had, was on a witness's wire. Those that we looked at had crossed a tunnel, or were the jump of an edge that had taken a session over from itself.
