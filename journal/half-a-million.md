@@ -69,3 +69,5 @@ The first two steps belong to the test bed, but a real link can fill too, and th
 | The judge took minutes over a collapse, which is probably why the first run gave no verdict | It now stops weighing a refusal once it has seen room |
 
 Every other flaw in `breadth` but three, which one client had, was on a witness's wire. Those that we looked at had crossed a tunnel, or were the jump of an edge that had taken a session over from itself.
+
+**The next question.** Does `zone` hold once a late call ends no session, and on guests of 6 cores, where a slowed edge and the tunnel each have time to spare? The pilot had that time with 4, since its edges had a third as many pacts.
