@@ -71,3 +71,15 @@ The first two steps belong to the test bed, but a real link can fill too, and th
 Every other flaw in `breadth` but three, which one client had, was on a witness's wire. Those that we looked at had crossed a tunnel, or were the jump of an edge that had taken a session over from itself.
 
 **The next question.** Does `zone` hold once a late call ends no session, and on guests of 6 cores, where a slowed edge and the tunnel each have time to spare? The pilot had that time with 4, since its edges had a third as many pacts.
+
+### The third run of `zone`
+
+It ran dea63bf6 on 241 edges, and cost 185 core-hours. `fit` left out 8 of 255 guests: 5.1, 7.2, 7.4, 9.7, 9.8, 23.7, 26.9 and 27.3%.
+**It did not collapse, but it is void and broke promises.** Three shards lagged, by 565 to 861 ms. 96.50% were clean, nobody was refused, and every flaw was on a witness's wire. The gap at the loss was 4.6 s at p99.
+The violations were P1 379, P2 2, P4 65, P5 1,382, P6 345 and P7 27.
+
+| Finding | Outcome |
+|---|---|
+| 1,351 of the P5 violations were all the stock players of two edges, which [the lab had failed to pause](bugs/slowed-node-escapes-a-pause.md) | The lab is fixed. It also shows [a known defect](bugs/backup-and-arbiter-fail-together.md) at its worst: an edge that outlives the rest of its zone loses its stock players |
+| Two seconds after the zone woke, 13 edges of the others were degraded at once, and handed over 40,000 viewers. Witnesses who then crossed a tunnel lost packets | Every edge had asked the returned ones to stand by for half of its sessions at once, and its viewers froze for about 0.5 s twice. That this was the cause is inferred. Such recalls are now paced, at 250 a second |
+| Five edges were degraded as they took the lost zone's viewers | Not traced. Some edges were being slowed on purpose |

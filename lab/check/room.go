@@ -188,6 +188,25 @@ func (t *trial) pathFull(edge string, span record.Span) bool {
 // saturated reports whether the operating system charged an edge for nearly all of the cores that it had to itself, or with its machine's other edges, in some second of a span.
 // An edge that has shards and no cores is saturated once those are. A machine that its audience fills excuses nothing.
 func (t *trial) saturated(edge string, span record.Span) bool {
+	question := saturationQuestion{edge, span.From / record.Second, span.To / record.Second}
+	if t.saturations == nil {
+		t.saturations = map[saturationQuestion]bool{}
+	}
+	answer, known := t.saturations[question]
+	if !known {
+		answer = t.findSaturation(edge, span)
+		t.saturations[question] = answer
+	}
+	return answer
+}
+
+// saturationQuestion is all that saturated depends on. A collapse asks each one thousands of times.
+type saturationQuestion struct {
+	edge                    string
+	firstSecond, lastSecond record.Millis
+}
+
+func (t *trial) findSaturation(edge string, span record.Span) bool {
 	var used record.Series
 	cores := 0
 	machine := slices.IndexFunc(t.Machines, func(m record.Machine) bool { return slices.Contains(m.Nodes, edge) })

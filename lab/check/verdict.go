@@ -131,6 +131,8 @@ type trial struct {
 	rushes     record.Series   // for each second, the most admissions in any 1 s that begins in it
 	promises   []Promise
 
+	saturations map[saturationQuestion]bool // nil until one is asked
+
 	// These are worked out at the first failover that is late.
 	roomAnswers map[roomQuestion]bool
 	lowestCost  float64

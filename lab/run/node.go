@@ -102,12 +102,22 @@ func (n *node) slow(ctx context.Context) error {
 			return err
 		}
 		time.Sleep(slice)
-		if err := n.Resume(); err != nil {
+		if err := n.resumeUnlessPaused(); err != nil {
 			return err
 		}
 		stopped += time.Since(at)
 	}
 	return nil
+}
+
+// resumeUnlessPaused ends one of slow's stops, unless a pause has begun in it.
+func (n *node) resumeUnlessPaused() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.paused {
+		return nil
+	}
+	return n.Resume()
 }
 
 func (n *node) setPaused(paused bool, signal func() error) error {
