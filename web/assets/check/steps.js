@@ -15,7 +15,10 @@ import { describe } from '../player/words.js';
  */
 
 const POLL_MS = 50;
-const PATIENCE_MS = 12_000;
+const PATIENCE_MS = 15_000;
+// A lower layer comes within two keyframes, and a higher one once the link has been probed too.
+const LOWERING_MS = 4500;
+const RAISING_MS = 12_000;
 /** Video counts as playing once it has shown this many pictures. */
 const PICTURES = 5;
 
@@ -122,17 +125,18 @@ export const STEPS = {
 
   async 'Change of layer'({ viewer }) {
     const { video } = playing(viewer);
-    const heights = [];
-    for (const quality of /** @type {const} */ (['low', 'auto'])) {
-      const [before, began] = [video.videoHeight, performance.now()];
+    /** @type {(quality: 'low' | 'auto', settled: (ms: number) => boolean) => Promise<number>} */
+    const heightAt = async (quality, settled) => {
+      const began = performance.now();
       viewer.quality = quality;
-      // It may be on the lowest layer already, and a stream may have no other.
-      const settled = () => video.videoHeight !== before || performance.now() - began > (quality === 'low' ? PATIENCE_MS / 3 : PATIENCE_MS * 0.8);
-      await playsAfter(video, settled, () => new Error(`the video froze on the way to ${quality} quality`));
-      heights.push(video.videoHeight);
-    }
-    if (heights[0] >= heights[1]) throw new Untried(`only ${heights[0]} lines came: the stream has one layer, or the link is slow`);
-    return `from ${heights[0]} to ${heights[1]} lines`;
+      await playsAfter(video, () => settled(performance.now() - began), () => new Error(`the video froze on the way to ${quality} quality`));
+      return video.videoHeight;
+    };
+    // It may be on the lowest layer already, or on its way up, so no change of height shows that it has arrived there.
+    const low = await heightAt('low', (ms) => ms > LOWERING_MS);
+    const high = await heightAt('auto', (ms) => video.videoHeight > low || ms > RAISING_MS);
+    if (high <= low) throw new Untried(`only ${high} lines came: the stream has one layer, or the link is slow`);
+    return `from ${low} to ${high} lines`;
   },
 
   async Migration({ viewer }) {
