@@ -198,6 +198,21 @@ func TestAPlainFinishedDoesNotCount(t *testing.T) {
 	}
 }
 
+func TestASealedFinishedOfAnotherTranscriptDoesNotCount(t *testing.T) {
+	for _, wrong := range []int{2, 3} { // the client's last flight, and the server's
+		client, server := newPair()
+		from, to := client, server
+		for range wrong {
+			testkit.Must(to.Receive(from.Flight()))
+			from, to = to, from
+		}
+		from.flight[len(from.flight)-1] ^= 1
+		if _, err := to.Receive(from.Flight()); !errors.Is(err, errFinished) || to.Done() {
+			t.Errorf("flight %d: got %v", wrong, err)
+		}
+	}
+}
+
 func TestOnlyAnAuthenticGoodbyeCountsAndNoNonceIsUsedTwice(t *testing.T) {
 	client, server := newPair()
 	stranger, strangersServer := newPair()

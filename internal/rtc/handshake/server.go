@@ -31,7 +31,7 @@ var (
 	}
 )
 
-// Server returns a handshake that waits for the peer's hello. It asks for no cookie, since an ICE check has proved the address.
+// Server returns a handshake that waits for the peer's hello. It asks for no cookie, since the peer has passed an ICE check. Its caller must bound how often a Flight is repeated.
 func Server(config Config) *Conn { return newConn(config, false, (*Conn).clientHello) }
 
 func (c *Conn) clientHello(m whole) error {

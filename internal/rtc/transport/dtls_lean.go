@@ -10,10 +10,14 @@ import (
 	"spillway.example/spillway/internal/rtc/handshake"
 )
 
+// mostRepeats is how many repeats of its hello a peer gets an answer to. A client that doubles its wait from 50 ms makes fewer before the HandshakeLimit.
+// A repeat can be a thirtieth the size of our flight, and a check does not prove where it came from.
+const mostRepeats = 8
+
 // shakeLean answers a viewer's flights on this one goroutine. A flight that goes unanswered is repeated, ever more rarely.
 func (d *DTLS) shakeLean(live *liveHandshake) (*Keys, error) {
 	conn, limit := handshake.Server(d.config.Steps()), mono.Now().Add(HandshakeLimit)
-	timer, wait := time.NewTimer(HandshakeLimit), HandshakeLimit
+	timer, wait, answered := time.NewTimer(HandshakeLimit), HandshakeLimit, 0
 	defer timer.Stop()
 	for !conn.Done() {
 		flight := live.pipe.nextFlight(timer.C, live.ctx.Done())
@@ -33,8 +37,10 @@ func (d *DTLS) shakeLean(live *liveHandshake) (*Keys, error) {
 			wait *= 2
 		case event == handshake.Advanced:
 			wait = FlightInterval
-		case event == handshake.Nothing:
+		case event == handshake.Nothing, answered == mostRepeats:
 			continue
+		default:
+			answered++
 		}
 		if ours := conn.Flight(); ours != nil {
 			d.send(ours)
