@@ -39,6 +39,7 @@ func (w *world) subscribe(edges int, changes ...func(*layout)) (accounts []*subs
 		w.addScreens(slices.DeleteFunc(slices.Clone(accounts), func(a *subscriber) bool { return len(a.screens) == a.limit }), w.edges)
 		time.Sleep(2 * time.Second)
 	}
+	w.expect(w.viewers, 0, "a screen within its account's limit was ended", func(v *watcher) bool { return v.left != forever })
 	return accounts
 }
 
