@@ -116,3 +116,42 @@ On those, one, two and three spare threads gave 68, 86 and 116 ms. One spare thr
 | 1,272, 1,852 | 5.5 times | 100% | 89 ms | 2 s |
 
 So 7.5 times is not shown. Only the last run is sound. In it eight cores did carry eight times the viewers, but at 63% busy against 43%. Neighbouring virtual cores may share a real one, which we did not check.
+
+## A second look, on Xeon and Zen 3
+
+The question was why the new code served about 5% fewer viewers a core than 1483a7da, and what else could go. One edge had a core of a Xeon guest (family 6, model 207) and met what a survivor meets.
+These are µs for a second of a viewer, under `perf`, from one run each. The host took up to a third of the guest's time, so only the shares are sound.
+
+| | 1483a7da, 1,000 viewers | Now, 900 viewers |
+|---|---|---|
+| The kernel's sends | 266 | 262 |
+| Of that, zeroing the pages that it allocates | 82 | 80 |
+| Sealing | 105 | 106 |
+| Ticks, without those | 106 | 121, with 4 for the trace |
+| Of that, the checks of a session's backups | 11 | 14 |
+| Feedback and checks: Go; the kernel | 44; 20 | 47; 19 |
+| The feed | 16 | 18 |
+| Other threads: the control loop, lists of streams, Go's scheduler | 27 | 42 |
+| **All** | **591** | **624** |
+
+**So the 5% is real, and has no one cause.** About a third is the control loop, which now samples more of each viewer and walks the audience a second time to compare the edge with its peers. The rest is in the full ticks, at 1 to 3 µs for each new check.
+
+**The roofline** on this processor is the kernel's sends, sealing, the kernel's receiving and the feed: 410 µs, which allows 1,480 viewers a core. The edge is at 1.5 times that. What lies between is spread over some eighty functions, of which only the prefetch and the writing of headers take over 1%.
+
+**The keyframe's round sets the limit, and it is nearly all bytes.** In traces on Zen 3, the shard had 85 to 96% of its core in those rounds, and other threads 4 to 7%. A survivor passes up to about 75% busy.
+The guests move a survivor of 1,060 viewers between 66 and 90% busy within ten minutes, with no stolen time to show for it. That is more than all of the changes below together.
+
+| Change | Gain by itself | Kept |
+|---|---|---|
+| [Frames' memory is used again](reused-frames.md) | One collection fewer from the surge on | Yes |
+| Slots of feedback are used again | 1.3 MB of garbage a second for 1,000 viewers, by the profile | Yes |
+| Late packets are looked at frame by frame | The search for each packet took 6% of a shard whose viewers were catching up | Yes |
+| A cursor that has reached its hand-over searches no frames | 1.5% of a shard with some hundred such viewers | Yes |
+| The heap is backed from 25% busy, not 40% | Not measured. The headline's edges are 35 to 46% busy before the surge, so some were backed only in it | Yes |
+| The shard never renews its time slice, beside edges that do in the same runs | Ahead in three runs, and level in the next four | No |
+| [Karatsuba's product on AVX2](karatsuba.patch) | 150 ns a packet at best on Zen 3, for 156: half a per cent of an edge | No |
+
+Not built: serving first the viewers who were asked for the shortest playout delay. In `tidewater` those are the witnesses, so it would lower the figure and not the audience's delay.
+
+**Memory** stays at 87 kB a viewer, by one run. About 42 kB are live: histories 7.5, the link's ledger 5.3, keys 6.3, streams and the session 7.5, and for 15 s an idle connection at the door.
+The rest is the collector's headroom of a half, and stacks. Reaching 64 kB needs a headroom of a quarter and 8 kB less state. We did not double the collections for that.
