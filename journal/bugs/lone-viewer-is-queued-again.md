@@ -8,3 +8,4 @@ Found by: the simulation, in seed 63 of `medley`
 **Fix.** A viewer who has waited for its turn, and is alone in the line, is kept there if the credit comes before its deadline.
 
 **What remains.** The door took the other two edges to be full, at 63% of their stated links. The likely cause is room that was booked for joins when they last replied. That was not traced.
+A second look makes that cause unlikely, since an edge's load does not count its bookings. In that seed both edges still seated about 30 viewers who had vanished in the same instant, and such seats are [freed after 1.2 s](../../docs/start/promises.md#overload).
