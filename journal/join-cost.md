@@ -329,7 +329,7 @@ These are rows of `perf` on a busy Xeon (model 207), in µs a join, from one pro
 | The latest lists of formats are read once for all offers | 28 | Under 12 |
 | A PRF that keeps its HMAC: the handshake's goroutine again | 385 | 336, on a host that was perhaps a tenth faster |
 
-A join still allocates about 125 kB, of which 36 stay for the viewer and its idle connection. The offer's text is 19, the ciphers' key schedules 12, the token and ticket 9, and the answer 7. So **joins are not free of garbage**.
+An edge still allocates about 150 kB for each join, with 11 s of its steady garbage counted in. Of that, 36 stay for the viewer and its idle connection. The offer's text is 19, the ciphers' key schedules 12, the token and ticket 9, and the answer 7. So **joins are not free of garbage**.
 
 ### `pion/sdp` stays out
 
