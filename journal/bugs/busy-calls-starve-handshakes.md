@@ -11,6 +11,8 @@ Found by: the first form of the schedule `cores-are-outrun`
 **Likely cause.** That schedule had made every call between nodes twenty times as costly, so an idle edge used half of its core. The controller measures only its shards, which have priority, and fills them to about 90%.
 Calls and handshakes then share what is left. This is read from the cores' figures and the viewer's record. The handshake was not traced.
 
-**What might help.** The process's other time could count against the shards' budget, as the senders' does on a node that is an origin too. That was not tried.
+**What was tried.** The process's other time could count against the shards' budget. As a bound on what that gains, 70% of every core was counted as taken. 5 seeds of 10 still failed, where 8 did without it.
+So the shards are not the whole cause. The idle edges of that schedule use 60 to 78% of their cores, and the calls about backups grow with every join. A cure must slow those calls while joins wait, or stop granting sessions sooner.
+In a traced seed, the edge's media port had not answered a granted viewer within 1.3 s, which is before any flight.
 
 **Tests.** `TestKnownIssues/busy-calls-starve-handshakes` has calls thirty times as costly, and is expected to fail. It shows in 16 seeds of 20. `cores-are-outrun` now has calls at their measured cost, and passed 30 seeds of 30.
