@@ -88,7 +88,7 @@ func (s *Service) consultPanel(ctx context.Context, silent []string) bool {
 			return true
 		}
 	}
-	return seats.without(func(name string) bool { return !reached[name] && s.config.Fleet.Stopped(name) }).sidesWith(reached)
+	return seats.without(func(name string) bool { return !reached[name] && s.stopped(name) }).sidesWith(reached)
 }
 
 // exchange writes before it reads. So of two origins that do it at once, one learns of the other.

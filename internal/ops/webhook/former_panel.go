@@ -38,9 +38,10 @@ type formerPanel struct {
 
 	mu sync.Mutex
 	storedPanel
+	vacated []string // the names of those
 }
 
-// formerSeats returns the former panel while it has an origin that this process does not list, and otherwise nil.
+// formerSeats returns the former panel while it has an origin that this process has not met, and otherwise nil.
 func (s *Service) formerSeats() (seats []seat) {
 	f := &s.former
 	f.mu.Lock()
@@ -49,11 +50,11 @@ func (s *Service) formerSeats() (seats []seat) {
 		return nil
 	}
 	view := s.config.Members()
-	unlisted := func(seat seat) bool {
+	unmet := func(seat seat) bool {
 		_, met := view.Find(seat.Name)
-		return seat.Origin && !met && !slices.ContainsFunc(view.Missed, func(m fleet.Member) bool { return m.Name == seat.Name })
+		return seat.Origin && !met
 	}
-	if time.Since(f.At) > panelLife || len(s.config.Fleet.Voters()) >= fewestVoters || !slices.ContainsFunc(f.Seats, unlisted) {
+	if time.Since(f.At) > panelLife || len(s.config.Fleet.Voters()) >= fewestVoters || !slices.ContainsFunc(f.Seats, unmet) {
 		f.Seats = nil
 	}
 	return slices.Clone(f.Seats)
@@ -72,10 +73,21 @@ func (s *Service) dropVacated(seats []seat) {
 				f.mu.Lock()
 				defer f.mu.Unlock()
 				f.Seats = slices.DeleteFunc(f.Seats, func(other seat) bool { return other == asked })
+				f.vacated = append(f.vacated, asked.Name)
 			}
 		})
 	}
 	probes.Wait()
+}
+
+// stopped reports whether a node is known not to be running. Of one that this process has never met, only the former panel has the address.
+func (s *Service) stopped(name string) bool {
+	if _, met := s.config.Members().Find(name); met {
+		return s.config.Fleet.Stopped(name)
+	}
+	s.former.mu.Lock()
+	defer s.former.mu.Unlock()
+	return slices.Contains(s.former.vacated, name)
 }
 
 // keepPanel settles the former panel, and then keeps the present one on disk until the context ends.

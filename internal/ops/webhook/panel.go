@@ -101,7 +101,7 @@ func (s *Service) listsStandInsOf(ctx context.Context, node string) bool {
 // hasUnlistedOrigin reports whether another node has told of an origin that is not among the members, even as absent.
 func (s *Service) hasUnlistedOrigin() bool {
 	name, hidden := s.config.Fleet.HiddenOrigin()
-	return hidden && !slices.Contains(s.config.Running(fleet.Origin), name)
+	return hidden && !slices.Contains(s.config.Running(fleet.Origin), name) && !s.stopped(name)
 }
 
 func (p panel) without(leftOut func(name string) bool) panel {

@@ -202,7 +202,7 @@ func (s *Service) maySend(ctx context.Context, shared bool, silent []string) boo
 		return true
 	}
 	s.apartAt = time.Now()
-	running := slices.DeleteFunc(slices.Clone(silent), s.config.Fleet.Stopped)
+	running := slices.DeleteFunc(slices.Clone(silent), s.stopped)
 	return s.consultPanel(ctx, silent) || shared && len(running) == 0
 }
 
