@@ -65,8 +65,8 @@ func (f *Fleet) Vacated(address string) bool {
 	return slices.ContainsFunc(f.View().Alive, func(m Member) bool { return f.AddrOf(m.Name) == address }) || f.refuses(address)
 }
 
-// probeEvery paces the questions about one silent member.
-const probeEvery = time.Second
+// A machine's refusal counts for refusalLife. It is asked again in time for a caller who looks twice a second to see no gap.
+const refusalLife, probeEvery = time.Second, 400 * time.Millisecond
 
 // Stopped reports whether a member is known to carry no media: it is drained, its machine has just refused a connection, or another member has its address.
 // It does not wait for the machine's answer, which a later call gets.
@@ -81,7 +81,7 @@ func (f *Fleet) Stopped(name string) bool {
 			}
 		}()
 	}
-	return e.Drained || e.stoppedAt != 0 && now.Sub(e.stoppedAt) < probeEvery
+	return e.Drained || e.stoppedAt != 0 && now.Sub(e.stoppedAt) < refusalLife
 }
 
 // stoppedFor reports whether a member has been absent for the given time, and was found to have stopped meanwhile.
