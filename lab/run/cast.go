@@ -116,6 +116,15 @@ func (c *cast) sent() (bytes int64) {
 	return bytes
 }
 
+// endRun keeps the lab's own work after a run, such as closing thousands of sessions, from counting as the senders' lag in it.
+func (c *cast) endRun() {
+	for _, sender := range slices.Concat(c.senders, c.matches.senders) {
+		if sender != nil {
+			sender.EndRun()
+		}
+	}
+}
+
 func (c *cast) close() *record.Record {
 	senders.CloseAll(c.senders)
 	r := &record.Record{}

@@ -86,6 +86,9 @@ func (p *play) run(parent context.Context) (*record.Record, error) {
 	}
 	err := tasks.Wait()
 
+	if p.whole && p.cast != nil {
+		p.cast.endRun()
+	}
 	r := &record.Record{Start: p.start}
 	if p.crowd != nil {
 		r.Merge(p.crowd.close())

@@ -24,6 +24,7 @@ type ledger struct {
 	sending, deaf bool                      // the last span of that list is still open
 	counted       [media.VideoTracks]uint32 // one past each layer's latest frame, which a second camera also sends
 	lag           time.Duration
+	over          bool // the run has ended, so later frames do not count towards the lag
 }
 
 func newLedger(config *Config, options Options) *ledger {
@@ -72,7 +73,9 @@ func (l *ledger) Sent(bytes int) {
 func (l *ledger) sentFrame(truth synth.Truth, late time.Duration) {
 	l.write(func(now record.Millis) {
 		mark(&l.account.Sending, &l.sending, true, now)
-		l.lag = max(l.lag, late)
+		if !l.over {
+			l.lag = max(l.lag, late)
+		}
 		layer, counted := &l.account.Layers[truth.Layer], &l.counted[truth.Layer]
 		if truth.AV1 && l.account.AV1 != nil {
 			layer, counted = &l.account.AV1[truth.Layer], &l.counted[truth.Layer+media.MaxLayers]

@@ -140,6 +140,9 @@ func (s *Sender) Lag() (lag time.Duration) {
 	return lag
 }
 
+// EndRun says that the run is over. The sender goes on while the audience leaves, but its Lag stays what it was.
+func (s *Sender) EndRun() { s.ledger.write(func(record.Millis) { s.ledger.over = true }) }
+
 // Record returns the sender's account so far. It may also be called after Close.
 func (s *Sender) Record() record.Sender {
 	account := s.ledger.snapshot()
