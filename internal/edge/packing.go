@@ -32,6 +32,19 @@ func (e *Edge) roomForMigration(price overload.Rate) error {
 	return e.roomFor(true, price)
 }
 
+// keptForStock returns why a client that can ask again may not migrate into the edge's last room.
+// One home edge may inherit all the sessions of two others, and the stock clients among them have nowhere else to go.
+func (e *Edge) keptForStock(price overload.Rate) error {
+	stock, seated := int(e.backedUp.stock.Load()), e.roster.seated()
+	switch {
+	case !e.packed() || stock == 0:
+		return nil
+	case seated.Viewers+stock >= e.migrationLimit():
+		return errFull
+	}
+	return e.shortWith(seated, stock, true, price)
+}
+
 // grownShare is how much of an edge one growing audience can take before front doors spread it over more edges.
 const grownShare = 0.6
 

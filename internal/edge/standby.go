@@ -117,7 +117,11 @@ func (s standby) room(m backup.Migration) error {
 	case e.HoldsSeat(m.Overlap.Partner):
 		return e.outOfService(true)
 	}
-	return e.roomForMigration(e.priceWith(s.viewing.Request, len(s.viewing.Offer.Video), len(s.viewing.Offer.Audio)))
+	price := e.priceWith(s.viewing.Request, len(s.viewing.Offer.Video), len(s.viewing.Offer.Audio))
+	if err := e.roomForMigration(price); err != nil || !s.viewing.Offer.Overlaps {
+		return err
+	}
+	return e.keptForStock(price)
 }
 
 // HoldsSeat implements backup.Edge.

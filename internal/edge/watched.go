@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/signal"
@@ -46,6 +47,7 @@ func (e *Edge) capacity() int {
 // streamCounts counts the backed-up sessions that need each stream. Its zero value is empty.
 type streamCounts struct {
 	price sender.AtomicRate // of an average one
+	stock atomic.Int64      // the sessions whose clients may never ask again
 
 	mu       sync.Mutex
 	all      int
@@ -55,7 +57,8 @@ type streamCounts struct {
 
 // heldStreams keeps one backed-up session's streams at the edge.
 type heldStreams struct {
-	edge *Edge
+	edge  *Edge
+	stock int64 // one if its client may never ask again
 
 	mu    sync.Mutex
 	parts []part // nil once they are released
@@ -67,7 +70,12 @@ func (e *Edge) holdStreams(d *backup.Description) *heldStreams {
 		parts[i] = part{media.StreamID{Broadcast: d.Broadcast, Stream: stream}, i < len(parts)-d.NoVideo, i < len(parts)-d.NoAudio}
 	}
 	e.hold(parts)
-	return &heldStreams{edge: e, parts: parts}
+	held := &heldStreams{edge: e, parts: parts}
+	if d.Stagger >= backup.NeverAsks {
+		held.stock = 1
+	}
+	e.backedUp.stock.Add(held.stock)
+	return held
 }
 
 func (e *Edge) hold(parts []part) {
@@ -93,6 +101,7 @@ func (h *heldStreams) release() {
 	defer h.mu.Unlock()
 	if h.parts != nil {
 		h.edge.backedUp.add(h.parts, -1)
+		h.edge.backedUp.stock.Add(-h.stock)
 		h.parts = nil
 	}
 }

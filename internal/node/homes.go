@@ -1,8 +1,13 @@
 package node
 
 import (
+	"cmp"
+	"context"
+	"slices"
 	"sync"
+	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
@@ -16,14 +21,54 @@ type homes struct {
 	mu    sync.Mutex
 	view  *fleet.View
 	rings []affinity.Ring // of that view
+	loan  *loan           // nil until the node has needed one
 }
 
-// current returns the census and the rings, or nothing if the fleet has few streams.
+// A node that has just started knows only a part of the fleet's streams for up to learnStreamsWithin, and would find other homes than the rest.
+// If it must place a viewer meanwhile, it asks a relay or an origin for the census, as a node that is only a door does.
+const learnStreamsWithin, borrowWithin = 3 * time.Second, 150 * time.Millisecond
+
+// loan is another node's census.
+type loan struct {
+	settled chan struct{}
+	census  *affinity.Census // nil if it has none, or has not answered
+}
+
+// census returns the one by which to place a viewer, or nil if the fleet has few streams.
+func (h *homes) census() *affinity.Census {
+	n := h.node
+	own := n.census.Load()
+	if mono.Now().Sub(n.startedAt) > learnStreamsWithin || len(n.trees) == 0 || own == nil && n.lowest().Ready() {
+		return own
+	}
+	h.mu.Lock()
+	if sources := slices.DeleteFunc(n.loadSources(), func(m fleet.Member) bool { return m.Name == n.plan.Name }); h.loan == nil && len(sources) > 0 {
+		h.loan = &loan{settled: make(chan struct{})}
+		go h.borrow(h.loan, sources[0].Name)
+	}
+	borrowed := h.loan
+	h.mu.Unlock()
+	if borrowed == nil {
+		return own
+	}
+	<-borrowed.settled
+	return cmp.Or(borrowed.census, n.census.Load())
+}
+
+func (h *homes) borrow(l *loan, source string) {
+	defer close(l.settled)
+	ctx, cancel := context.WithTimeout(context.Background(), borrowWithin)
+	defer cancel()
+	if loads, err := loadsCall.Call(ctx, h.node.calls, source, h.node.plan.Zone); err == nil && len(loads) > 0 {
+		l.census = loads[0].Census
+	}
+}
+
+// ringsFor returns the rings, or none without a census.
 // The rings keep the edges that are absent or drained, so that a restart moves no audience.
-func (h *homes) current() (*affinity.Census, []affinity.Ring) {
-	census := h.node.census.Load()
+func (h *homes) ringsFor(census *affinity.Census) []affinity.Ring {
 	if census == nil {
-		return nil, nil
+		return nil
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -34,13 +79,13 @@ func (h *homes) current() (*affinity.Census, []affinity.Ring) {
 		}
 		h.view, h.rings = view, affinity.NewRings(edges)
 	}
-	return census, h.rings
+	return h.rings
 }
 
 // sample returns some groups, in each zone, of the audience that a viewer belongs to.
 func (h *homes) sample(request signal.WatchRequest) (groups []affinity.Group) {
-	census, rings := h.current()
-	for _, ring := range rings {
+	census := h.census()
+	for _, ring := range h.ringsFor(census) {
 		groups = append(groups, ring.SomeGroups(census.Of(request.Broadcast, request.Streams))...)
 	}
 	return groups
@@ -48,8 +93,8 @@ func (h *homes) sample(request signal.WatchRequest) (groups []affinity.Group) {
 
 // Groups implements backup.Homes, as Neighbours does.
 func (h *homes) Groups(request signal.WatchRequest) (groups []affinity.Group) {
-	census, rings := h.current()
-	for _, ring := range rings {
+	census := h.census()
+	for _, ring := range h.ringsFor(census) {
 		if group := ring.GroupFor(census.Of(request.Broadcast, request.Streams), h.node.plan.Name); group != nil {
 			groups = append(groups, group)
 		}
@@ -58,8 +103,7 @@ func (h *homes) Groups(request signal.WatchRequest) (groups []affinity.Group) {
 }
 
 func (h *homes) Neighbours() (names []string) {
-	_, rings := h.current()
-	for _, ring := range rings {
+	for _, ring := range h.ringsFor(h.node.census.Load()) {
 		names = append(names, ring.Neighbours(h.node.plan.Name)...)
 	}
 	return names

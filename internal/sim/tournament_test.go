@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ func init() {
 	schedules["tournament-packs"] = schedule{tournamentPacks, 4}
 	schedules["tournament-surge"] = schedule{tournamentSurge, 4}
 	schedules["tournament-two-homes-fail"] = schedule{twoHomesFail, 8}
+	schedules["tournament-few-stock-viewers"] = schedule{fewStockViewers, 4}
+	schedules["tournament-new-door"] = schedule{doorHasJustStarted, 4}
 	schedules["tournament-faults"] = schedule{tournamentFaults, 2}
 }
 
@@ -174,4 +177,60 @@ func twoHomesFail(w *world) {
 	w.kill(busiest[1])
 	time.Sleep(resumeWithin + time.Second)
 	w.expect(crowd, 0, "no picture after the deaths", func(v *watcher) bool { return !v.watchesAt(now()) })
+}
+
+// startTightTournament starts a fleet whose paths carry about 21 viewers each, and returns a stream.
+func (w *world) startTightTournament() media.StreamID {
+	return w.startTournament(8, 24, 9, func(l *layout) { l.stream.bitrates, l.maxMbit, l.thinning = [...]int{100_000, 0, 0}, 4, 0 })[0]
+}
+
+// fewStockViewers has a few stock viewers come after many of our own. They must fetch the stream to no further edge, and outlive two of their homes.
+func fewStockViewers(w *world) {
+	id := w.startTightTournament()
+	crowd := w.arriveAt(id, between(w, 16, 20), 6*time.Second)
+	time.Sleep(7 * time.Second)
+	stock := w.arriveAt(id, 2, time.Second)
+	for _, v := range stock {
+		v.stock = true
+	}
+	time.Sleep(4 * time.Second)
+	if names := w.carriers(id); len(names) > affinity.GroupSize {
+		w.failf("the stream of %d viewers reaches %v", len(crowd)+len(stock), names)
+	}
+	homes := slices.DeleteFunc(slices.Clone(w.edges), func(s *server) bool { return !slices.Contains(w.carriers(id), s.name) })
+	w.arriveAt(id, 10, 2*time.Second) // so that the last home cannot carry them all
+	time.Sleep(4 * time.Second)
+	first := w.random.IntN(len(homes))
+	w.kill(homes[first])
+	w.kill(homes[(first+1)%len(homes)])
+	time.Sleep(resumeWithin + time.Second)
+	w.expect(stock, 0, "no picture after the deaths", func(v *watcher) bool { return !v.watchesAt(now()) })
+}
+
+// doorHasJustStarted has viewers come to the door of an edge that is still learning of the fleet's streams.
+func doorHasJustStarted(w *world) {
+	ids := w.startTournament(8, 60, 9, func(l *layout) { l.doors = 0 })
+	restarted := oneOf(w, w.edges...)
+	for _, id := range ids {
+		w.arriveAt(id, 3, time.Second)
+	}
+	time.Sleep(2 * time.Second)
+	restart := w.kill(restarted)
+	time.Sleep(10 * time.Second)
+	fedAt := now() + 700*time.Millisecond // as long as the list of thousands of streams takes
+	w.network.Dropped = func(_, to netip.AddrPort) bool {
+		return to.Addr() == restarted.addr && to.Port() == linkPort && now() < fedAt
+	}
+	restart()
+	for _, id := range ids {
+		for _, v := range w.arriveAt(id, 2, 600*time.Millisecond) {
+			v.given = []*server{restarted}
+		}
+	}
+	time.Sleep(3 * time.Second)
+	for _, id := range ids {
+		if names := slices.DeleteFunc(w.carriers(id), func(name string) bool { return name == restarted.name }); len(names) > affinity.GroupSize {
+			w.failf("%v reaches %v, beside the edge that has restarted", id, names)
+		}
+	}
 }

@@ -46,7 +46,7 @@ type Wish struct {
 type Load interface {
 	// InPact counts the sessions of the open pact with a peer that have it as their first backup.
 	InPact(*peer.Peer) int
-	// AfterTwoFailures counts those that would go to it if this edge failed together with the worst other.
+	// AfterTwoFailures counts the stock sessions that would go to it if this edge failed together with the worst other.
 	AfterTwoFailures(*peer.Peer) int
 }
 

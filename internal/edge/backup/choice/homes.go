@@ -17,8 +17,9 @@ func (c *Ring) listNeighbours() {
 	}
 }
 
-// couldSurviveAlone reports whether the peer would have room for one more session, if this edge failed together with
+// couldSurviveAlone reports whether the peer would have room for one more stock session, if this edge failed together with
 // any other. That one is taken to leave the peer as many sessions as this one does, since it keeps to the same rule.
+// Our own clients do not count, since a backup keeps its last room from them.
 func (c *Ring) couldSurviveAlone(p *peer.Peer) bool {
 	return 2*(c.Load.AfterTwoFailures(p)+1) <= p.Condition.Lasting
 }

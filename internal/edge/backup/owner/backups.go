@@ -21,7 +21,7 @@ type backupPeer struct {
 	room    atomic.Int64 // for sessions that are handed over
 	ample   atomic.Int64 // and for those that keep their layers
 
-	asFirst  int                 // how many of this edge's sessions have it as their first backup
+	asFirst  int                 // how many of this edge's stock sessions have it as their first backup
 	asSecond map[*backupPeer]int // and as their second, by their first
 
 	outbox

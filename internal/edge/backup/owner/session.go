@@ -127,7 +127,9 @@ func (o *Owner) own(owned *session) {
 	var pair backupPair
 	l := owned.lineup.Load()
 	for r, place := range l.others() {
-		pair[r] = l.peers[place]
+		if l.Stock {
+			pair[r] = l.peers[place]
+		}
 	}
 	owned.countAs(pair)
 }
