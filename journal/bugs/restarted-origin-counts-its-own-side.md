@@ -32,4 +32,6 @@ The two objections to a stored panel are met as follows.
 
 `the-only-voter-restarts-in-a-split` was an expected failure, and now passes as it stood. `the-only-voter-restarts-without-the-others` shows that it does not wait for an origin that has stopped, nor for one that hangs beside most of the panel.
 
+The second schedule failed 25 seeds of 60 at first, and its events only waited. A surviving edge still named the dead origin, which this process had never met and so could not ask. It now goes by the stored address. And `Fleet.Stopped` was true only at every other look, since a refusal lapsed just as the machine was asked again.
+
 **The limit.** With an empty disk no fix exists. The voter then has the same flags, the same disk and the same silence as the first node of a new fleet, which must send. The far side cannot give way either, since it cannot tell that restart from a voter that is dead, and must outlast a dead one.

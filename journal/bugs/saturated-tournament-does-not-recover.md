@@ -55,7 +55,17 @@ If over 32 uncontested streams stop at once, origins hear of some up to a second
 Six more runs, at e9c79ef1 and 5b8c1f1c, broke no promise and were 99.6 to 99.7% clean. All had a `stream_reach` of 4, and four were void, since the senders lagged by 377 to 602 ms.
 Putting off the lab's collections did not help that: the median was 377 ms before and 402 ms after. The senders' record does not say when they lagged.
 
-**Open.** The fourth edge of a stream was not traced. A door passes over a home edge that is slow to admit, which is the likeliest cause. Those runs had no deliberate saturation, so they do not show a recovery at full size.
+**Traced.** Six more runs of 86 s, on a 32-core Zen 3 guest, printed each fourth edge and each late frame of a sender. None broke a promise, all had a `stream_reach` of 4, and two were void. There were three causes, and the slow home that we had suspected was none of them.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| In all six, at 24 to 28 s, one to five streams of the final's home edges | A stock viewer's second backup was a substitute | [Only stock sessions count](two-home-edges-fail.md) against a home's room |
+| In three, at 58 s, one viewer on an edge outside its group | It came as `edge-3` restarted. That edge's door had no census yet, or one from a part of the directory. The simulation shows this, and the runs' records only fit it | For its first 3 s a node borrows the census of a relay or origin. `tournament-new-door` failed nearly every seed before |
+| The senders were over 120 ms late only in the second after the run's end, by 126 to 349 ms | They go on while the lab closes its audience | Their lag counts until the run's end |
+
+One of the two void runs had another cause: an audience lagged at 0.0 s, on a host that took 85 s from the guest.
+
+**Open.** The scenario has not been run at full size with those fixes. A door still passes over a home edge that is slow to admit. Those runs had no deliberate saturation, so they do not show a recovery at full size.
 One run beside other work got 5 to 13 of the 32 cores, and had no video.
 A viewer who keeps asking costs an edge about twice what one who watches a thin stream does. So a machine with no cores to spare can still stay saturated.
 With the audience and the senders in one process, and other work on the cores, four of four runs of the final code ended that way. In the one that was traced, the lab itself was 26 s behind, and the three edges that were sampled were ready.
@@ -63,5 +73,5 @@ With the audience and the senders in one process, and other work on the cores, f
 **Tests.** `TestAFleetWithManyStreamsRecoversFromSaturatedProcessors` in `treesim`, `TestAShardsCallsNeverWaitForTheTurn` in `cascade`, and `TestTheLoadIsTheSendersShareOfTheScarcestProcessor` in `origin`.
 The threads' priority has no test.
 
-`TestKnownIssues/a-small-stream-reaches-a-fourth-edge` is expected to fail. Twenty viewers come at once to edges whose joins are slow, which shows it in 13 seeds of 20. We have not shown that the scenario's fourth edge has that cause.
+`TestKnownIssues/a-small-stream-reaches-a-fourth-edge` is expected to fail. Twenty viewers come at once to edges whose joins are slow, which shows it in 13 seeds of 20. The scenario's fourth edges had other causes.
 Only the scenario shows a machine that stays saturated, since simulated nodes share no processor with each other or with their audience.

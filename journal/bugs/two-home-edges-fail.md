@@ -28,4 +28,6 @@ A survivor that hands its own sessions over to make room was not built. It canno
 **Cost.** A stream with stock viewers reaches more than three edges once its homes use 20 to 40% of what they carry on the lowest layers. The lower figure is for edges that have only that audience.
 If all six edges of a group are that full, the sessions are spread over them, as in a fleet with few streams, and nothing is reserved.
 
+**Later.** The count took in our own clients too, so a few stock viewers on busy homes put their stream on a fourth edge, and `tournament` failed on that. Now only stock sessions count, and a backup keeps room for all that it backs up: our own clients migrate only into the rest, and otherwise ask again. The cost above is thus for the stock viewers alone. `tournament-few-stock-viewers` failed 6 seeds of 6 before.
+
 **Test.** `Schedules/tournament-two-homes-fail` in `internal/sim`.
