@@ -14,7 +14,7 @@ import (
 func init() {
 	schedules["halved-link"] = schedule{func(w *world) { halvedLink(w, 200*time.Millisecond, 500*time.Millisecond) }, 10}
 	schedules["halved-link-short-queue"] = schedule{func(w *world) { halvedLink(w, 60*time.Millisecond, 110*time.Millisecond) }, 0}
-	knownIssues["a-halved-link-overflows-its-queue"] = knownIssue{"halved-link-short-queue", `a gap over 500ms`, 1, 30}
+	knownIssues["a-halved-link-overflows-its-queue"] = knownIssue{"halved-link-short-queue", `a gap over 500ms`, 1, 200}
 	schedules["lost-disposable-frames"] = schedule{lostDisposableFrames, 5}
 }
 

@@ -94,6 +94,12 @@ func (c *capacity) observe(t *passage, d *delays) {
 	if t.received > 1 && bytes >= shortTrain {
 		c.measureTrain(t, bytes, d)
 	}
+	if t.overflowed() { // to wait for more trains would only lose their repairs too
+		if rate := rateOf(bytes-t.head, t.latest-t.earliest-clockSlack); rate*evenMargin < c.rate {
+			c.proof = proof{}
+			c.set(rate)
+		}
+	}
 	if c.rate < maxRate {
 		c.measureFlow(t, bytes, d.jitter)
 	}

@@ -38,6 +38,7 @@ type delays struct {
 	jitter    time.Duration               // about the most that it adds: twice its mean
 	roughness time.Duration               // the mean difference between the time from tail to tail, and the time on the wire
 	queue     time.Duration               // that the last train met
+	spacing   time.Duration               // between the packets of the last train that had several
 
 	lastAt  mono.Time     // when the last train left
 	arrival time.Duration // of its last packet
@@ -53,7 +54,23 @@ type passage struct {
 	queue   time.Duration // how much longer its head took
 	head    int           // the bytes of its first packet, as far as they are known
 	behind  bool          // it reached the bottleneck before the last train had left it, whatever the jitter
+	metered bool          // a slow link has spaced its packets evenly
 	stalled bool          // it met a stall, so it measures nothing
+}
+
+// overflowed reports whether the train found the viewer's own queue full: it waited, was spread out by a slow link, and lost packets.
+func (p *passage) overflowed() bool { return p.lost > 0 && p.metered && p.queue > queueChange/2 }
+
+// meters reports whether a train's packets came one by one, as from a slow link. Two packets show that only if the last train's were as far apart.
+func (d *delays) meters(t *result) bool {
+	if t.received < 2 {
+		return false
+	}
+	last := d.spacing
+	if d.spacing = (t.latest - t.earliest) / time.Duration(t.received-1); t.received > 2 {
+		last = t.gap
+	}
+	return t.latest-t.earliest > 2*hostJitter && (last-d.spacing).Abs() < d.spacing/4
 }
 
 // observe takes a train of which something arrived, and the time that the bottleneck takes over a full packet.
@@ -67,7 +84,7 @@ func (d *delays) observe(t *result, packetTime time.Duration) passage {
 	queue := delay - least
 	seen := passage{
 		result: t, head: t.share(1), least: least, queue: queue, behind: d.lastAt != 0 && t.delay(d.arrival)-least > d.noise(),
-		stalled: max(min(pause-interval, queue), t.gap) > max(stallGap, 2*packetTime) && !t.even(),
+		metered: d.meters(t), stalled: max(min(pause-interval, queue), t.gap) > max(stallGap, 2*packetTime) && !t.even(),
 	}
 	d.queue = max(queue-packetTime, 0) // the least delay may be a tiny packet's
 	if t.sentAt >= d.idleAt && !seen.behind {

@@ -145,6 +145,9 @@ func (l *Link) learn(now mono.Time, t *result) {
 			seen.head = 0
 		}
 		l.capacity.observe(&seen, &l.delays)
+		if seen.overflowed() {
+			l.pacer.fullAt = max(t.delay(t.latest)-seen.least, shallowestQueue)
+		}
 	}
 	if l.pacer.depth.observe(t); t.received+t.lost < t.packets {
 		l.capacity.interrupt()

@@ -39,6 +39,9 @@ func (l *Link) RepairAllowance(now mono.Time) int {
 	l.advance(now)
 	burst := int(l.pacer.burst)
 	borrowed := min(burst, max(int(bytesIn(deepestTrain, l.pacer.rate))-packetSize, packetSize)) // a thin link's burst already fills its queue
+	if full := l.pacer.fullAt; full > 0 {
+		borrowed = min(borrowed, max(int(bytesIn(full*2/3, l.pacer.rate))-burst, packetSize))
+	}
 	return max(0, min(l.pacer.room()+borrowed, burst))
 }
 

@@ -25,6 +25,8 @@ const (
 	thinBurstTime = 80 * time.Millisecond
 	// It lasts half of that after overflowLoss, in case the queue is shorter still.
 	overflowLoss = 0.04
+	// It lasts half of a queue that has overflowed. None counts as shallower than shallowestQueue.
+	shallowestQueue = 50 * time.Millisecond
 	// gentleBurst lets a reader be 20 ms late with the kernel's default buffer, which holds about 90 packets.
 	gentleBurst = 32_000
 	// lateBurst is what a narrow link may be sent at once when the edge returns late to
@@ -48,7 +50,8 @@ type pacer struct {
 	returnAt mono.Time     // when the edge was asked to come back to a backlog; zero if there is none
 	tick     time.Duration // how often the viewer is served without a backlog
 	depth    depth
-	wasLate  bool // the edge came back over lastingLag late to the last backlog
+	fullAt   time.Duration // the wait at which the queue has last overflowed; zero if it never has
+	wasLate  bool          // the edge came back over lastingLag late to the last backlog
 	rate     float64
 	lateRate float64 // what late ticks must keep up with: the media's rate, or zero if the queue overflows
 	burst    int32
@@ -66,6 +69,9 @@ func (p *pacer) set(rate float64, jitter time.Duration, media, loss float64) {
 	span := thinBurstTime
 	if loss > overflowLoss {
 		span /= 2
+	}
+	if p.fullAt > 0 {
+		span = min(span, p.fullAt/2)
 	}
 	least := min(minBurst, max(bytesIn(span, rate), 2*packetSize))
 	usual, wanted := max(bytesIn(burstTime+jitter, rate), least), min(tickMargin*bytesIn(p.tick, media), bytesIn(deepestTrain, rate))
