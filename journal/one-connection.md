@@ -4,7 +4,7 @@
 
 A link serves in order, so any viewer's report acknowledges all that was sent to anyone before. That gives one delay and one loss, and one controller can run on them.
 
-**Decision.** None of this is in the product yet. Commit 2236ff21 ran that controller for groups of viewers, and was taken out again: in seed 2 of `a-narrowed-path-is-slow-to-learn`, 46 of 54 viewers stayed below the top layer after the path had widened. The controller does not replace `overload.path`, because it is worse in some schedules. [one-connection.patch](one-connection.patch) has the replacement, and applies to 5b8c1f1c.
+**Decision.** That controller runs for groups of viewers. It does not replace `overload.path`, because it is worse in some schedules, and that [was mended instead](unstated-links.md). [one-connection.patch](one-connection.patch) has the replacement, and applies to 5b8c1f1c.
 
 ## The controller
 
@@ -37,6 +37,11 @@ The first gap depends on where in a group of pictures the link narrows. If the f
 - That a viewer who leaves a group can have its layers back. Two providers that narrow together form one group. When it split, half of it rose to the top layer at one keyframe.
 - That a trial which fails shows the viewers' own loss. Those who had yet to join kept the link full, and 85% passed for usual.
 - That pacing a group harder always helps. It only gives the link to those outside, so the pace has a floor of 1.4 times the lowest layers.
+
+**Groups on the edge's own link.** Commit 2236ff21 was taken out once, because 46 of 54 viewers stayed low after a path had widened. Those whose turn comes last in each burst meet the edge's own queue at the same moments, and so formed a group. It then took each of the edge's overflows for its own.
+Bins of an eighth of a second cannot show that, but slots of 10 ms can: the edge's queue troubles all trains of a slot, and a provider's only some (`census.go`). `collapse-goodbyes` failed 5 seeds of 12 without that rule, and none of 10 with it.
+
+**Two providers in one group.** The quickest trains were the wider link's, so the narrower one overflowed unseen, and its viewers were frozen 8.7% of the time in one seed of 30. A group now splits when a quarter of it has troubles alone. In that seed the two parts measured 6.4 and 4.9 Mbit/s, for links of 6.6 and 5.0.
 
 **Cost.** A viewer outside any group pays a load and a compare for each tick and train, and about eight atomic stores a second. That was not benchmarked. A group's layers climb slowly, and its link is used to about 77%.
 

@@ -16,7 +16,6 @@ func init() {
 	schedules["narrows-shallow"] = schedule{narrowsForGood(40*time.Millisecond, 300*time.Millisecond), 0}
 	schedules["narrows-short-queue"] = schedule{narrowsBehindAShortQueue, 3}
 	schedules["narrows-with-sound"] = schedule{narrowsWithSound(55, 90), 0}
-	knownIssues["raised-layers-overfill-a-narrowed-path"] = knownIssue{"narrows-with-sound", `a gap over 1s`, 1, 300}
 	sideEffects["narrows-with-sound"] = `asked again`
 	schedules["narrows-under-a-few"] = schedule{narrowsWithSound(30, 48), 3}
 	schedules["narrows-tightly"] = schedule{narrowsTightlyBehindAShortQueue, 0}

@@ -10,4 +10,6 @@ Found by: a model tester, on real processes
 
 **Not tried.** The edge could repeat its last flight unasked, which saves a second in one handshake of eight. Or it could answer `a=setup:active` to Pion, so that its own timer of 150 ms leads. That would also change how a handshake is held for the backups.
 
+This is also why a test of a lossy audience with a single stock newcomer fails about one run in three, by reckoning: that is the share of such newcomers who start late.
+
 It has no expected failure yet.

@@ -181,6 +181,9 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	if c.known() { // it is a slow mean, which has requests in it long after their crowd has left
 		extra = extra.minus(charged(c.path.requests.gone())).atLeast(extra.atMost(Rate{}))
 	}
+	if c.Bitrate > 0 && !c.NoDoor { // and their handshakes, for which it would refuse newcomers and lower layers on a path that is half idle
+		extra.Bits = min(extra.Bits, max(c.beyond.mean()[bits], 0)+leastOverhead*c.Bitrate)
+	}
 	if c.NoDoor { // it falls below zero while upgrades wait for a keyframe, and this path has no share for a door that would cover that
 		extra = extra.atLeast(Rate{})
 	}

@@ -124,15 +124,14 @@ func (p *path) settleDrops() {
 	if !p.onTrial() || p.present-d.cutAt < slotsIn(lossKnownAfter) {
 		return
 	}
-	first, last := d.first, d.last
-	then, since := p.sum(first+1, last+1), p.sum(d.cutAt+round/2, p.present)
-	if p.cutAt == d.cutAt {
-		b := d.before
+	if b := d.before; p.cutAt == d.cutAt {
 		p.best, p.state, p.shaper, p.pacer, p.doubt = b.best, b.state, b.shaper, b.pacer, b.doubt
-		if since.loss()-p.links.loss > (then.loss()-p.links.loss)*2/3 {
+		switch then, since := p.sum(d.first+1, d.last+1), p.sum(d.cutAt+round/2, p.present); {
+		case p.present-d.first >= int64(len(p.slots)): // the process has stood still, and those slots are gone
+		case since.loss()-p.links.loss > (then.loss()-p.links.loss)*2/3:
 			p.links.loss = since.loss()
-		} else {
-			p.cutForDrops(first, last, 1)
+		default:
+			p.cutForDrops(d.first, d.last, 1)
 		}
 	}
 	*d = drops{}

@@ -94,3 +94,43 @@ func TestMembersWithABacklogShareTheirGroupsPaceEvenly(t *testing.T) {
 		}
 	}
 }
+
+func TestTroubleIsTheEdgesOwnIfAllTrainsOfAMomentHaveIt(t *testing.T) {
+	now := mono.Start.Add(time.Minute)
+	for name, c := range map[string]struct {
+		of     func(slot int64) census
+		shared bool
+	}{
+		"the last of each burst": {func(n int64) census { return census{12, 12 * int(n%4/3)} }, true},
+		"a quarter of all":       {func(int64) census { return census{12, 3} }, false},
+	} {
+		h := history{present: slotAt(now)}
+		for n := h.present - slotsIn(group); n <= h.present; n++ {
+			h.slot(n).census = c.of(n)
+		}
+		if bins := h.sharedBins(now); bins&0b1110 != 0 != c.shared {
+			t.Errorf("%s: the shared bins are %b", name, bins)
+		}
+	}
+}
+
+func TestAGroupIsSplitIfHalfOfItHasTroubleAlone(t *testing.T) {
+	var gs groups
+	now, members, viewers := mono.Start.Add(time.Minute), make([]Member, 40), make([]Viewer, 40)
+	g := gs.add(now)
+	g.knee, g.size = 40e6, len(members)
+	for who := range members {
+		viewers[who].Member, g.members = &members[who], append(g.members, who)
+		members[who].join(g)
+		for at := now.Add(-group); at <= now; at = at.Add(binSpan) {
+			members[who].note(at, who%2 == 0 && binAt(at)%4 == 0)
+			g.pattern.note(at, false)
+		}
+	}
+	gs.split(now, g, viewers, 0)
+	for who := range members {
+		if left := members[who].group.Load() != g; left != (who%2 == 0) || members[who].group.Load().knee == 0 {
+			t.Fatalf("viewer %d has left: %v", who, left)
+		}
+	}
+}

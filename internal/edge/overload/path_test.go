@@ -544,7 +544,7 @@ func TestAMinoritySetsNoLimitThoughItSendsNearlyAllReports(t *testing.T) {
 func TestAWrongLimitRisesThoughAllLinksHaveQueuesOfTheirOwn(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	for seed, timed := range []float64{0.02, 0.03, 0.05, 0.1} {
+	for seed, timed := range []float64{0.02, 0.03, 0.05, 0.1, 0.1, 0.1, 0.1} {
 		m := newModel(uint64(seed))
 		m.smooth = true
 		m.link = func(int) link {

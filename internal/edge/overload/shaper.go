@@ -93,10 +93,10 @@ func (s *shaper) growth(at int64) float64 {
 	return math.Exp(float64(max(at-s.until, 0)) / float64(slotsIn(span)))
 }
 
-// retry ends a hold for which too few viewers have spoken, now that there are more.
+// retry hurries the trying of a rate for which too few viewers have spoken, now that there are more.
 func (s *shaper) retry(at int64) {
-	if s.holds(at) {
-		s.until, s.hurried = at, true
+	if s.bounds(at) && !s.hurried {
+		s.rate, s.until, s.hurried = s.rate.Times(s.growth(at)), at, true
 	}
 }
 
