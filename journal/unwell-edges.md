@@ -45,6 +45,9 @@ Of 1,000 seeds of `unwell-medley`, one failed: a viewer of a narrowed edge froze
 **Wrong guesses.** We first let a degraded edge reopen its pacts at once. That only gave the backup more empty pacts to win.
 We also had clients count a stall from their last frame. After a migration they then asked a door while the next keyframe was merely on its way.
 
+**At 500,000 viewers** the machines were short, and each degraded edge's viewers made their next edge suffer. No more than a fifth were degraded at once, but 56 of 225 were degraded or on trial, and so nearly empty.
+Edges on trial now count towards the fifth, or towards two in a small zone.
+
 ## Not built
 
 | Option | Why not |

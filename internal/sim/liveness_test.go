@@ -38,15 +38,20 @@ const calmPeriod = 35 * time.Second
 
 // expectLiveness is the check. The crowd must be all who watch.
 func (w *world) expectLiveness(crowd audience) {
+	w.expectCover(crowd)
+	began := now()
+	oneOf(w, w.drain, w.kill)(w.edge(oneOf(w, crowd...).edgeAt(now())))
+	time.Sleep(resumeWithin + time.Second)
+	w.expectGaps(crowd, began, resumeWithin, resumeWithin)
+}
+
+// expectCover waits for a calm period, and expects every session to be served and to have a backup.
+func (w *world) expectCover(crowd audience) {
 	time.Sleep(calmPeriod)
 	w.expect(crowd, 0, "is not served after a calm period", func(v *watcher) bool { return !v.watchesAt(now()) })
 	if totals := w.totals(); totals.Covered+totals.CoveredInInterim != len(crowd) {
 		w.failf("%d and %d of %d sessions are covered after a calm period", totals.Covered, totals.CoveredInInterim, len(crowd))
 	}
-	began := now()
-	oneOf(w, w.drain, w.kill)(w.edge(oneOf(w, crowd...).edgeAt(now())))
-	time.Sleep(resumeWithin + time.Second)
-	w.expectGaps(crowd, began, resumeWithin, resumeWithin)
 }
 
 // seatStock seats stock clients wherever the doors of some edges put them.

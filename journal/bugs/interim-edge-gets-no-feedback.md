@@ -15,6 +15,8 @@ Model testers showed it on real processes as history-13, history-14 and night-3 
 **What is fixed.** Pion follows a nomination that has a number (draft-thatcher-ice-renomination), whatever its priority. It is sent those once its session has gone to a lower edge, and the three scripts pass.
 Its release is not known, so the session still goes back to the higher edge, and still counts as covered only in the interim. `TestPionPlaysOnAfterItsHighestEdgeHasDied` holds that.
 
+An edge that serves in the interim also sends each keyframe twice, so that a freeze ends at the next one even on a lossy path. `interim-keyframes-are-lost` holds that.
+
 **What is left.** The number was not tried on other clients. Chromium and GStreamer play on without it, but get no repairs. For Firefox, we know of no way but a further address of higher priority, which needs another open port for each migration.
 
 **Tests.** In `TestKnownIssues`, `an-interim-edge-repairs-nothing` shows the lost repairs. `consent-lapses-at-an-interim-edge` shows that no check is answered for 25 s while the video plays.

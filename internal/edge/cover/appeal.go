@@ -25,9 +25,10 @@ type appeal struct {
 	stoppedAt mono.Time // its first tick without media
 	dueAt     mono.Time // when it may begin, or has begun
 	sentAt    mono.Time // its latest sender report
-	late      bool      // this edge has taken the session over so late that its last owner may have won one
-	knownLost bool      // it has heard that the backup has won
-	takeOver  func()    // set once it has been won
+	// unopposedUntil is by when a takeover must have connected, for its last owner to be unable to win one.
+	unopposedUntil mono.Time
+	knownLost      bool   // it has heard that the backup has won
+	takeOver       func() // set once it has been won
 }
 
 // witnessed reports whether the session's next leases are to allow an appeal.
@@ -49,21 +50,24 @@ func (c *Cover) followWitness() {
 // beginProbation is for a session whose last owner may appeal.
 func (c *Cover) beginProbation(m backup.Migration) {
 	c.backups.BeginProbation(m.Sealed)
-	c.appeal.late = mono.Now().Sub(m.StoppedAt) > budget.AppealAfter
+	c.appeal.unopposedUntil = m.FlagReadAt.Add(budget.FlagNotice - budget.FeedbackWait)
 }
 
 // yieldsToAppeal holds a late takeover's media back until a report shows that the last owner has made no appeal, and ends the session if it has.
-// Both edges could otherwise send the same frames. A viewer that has had no media for long may report on none, so the wait is bounded.
+// Both edges could otherwise send the same frames, however long ago that edge's term ended: it may be far ahead of this one, or far behind.
+// A viewer that has had no media for long may report on none, so the wait is bounded.
 func (c *Cover) yieldsToAppeal(now mono.Time) bool {
-	if !c.appeal.late {
+	if c.connectedAt < c.appeal.unopposedUntil {
 		return false
 	}
 	contested, known := c.sender.Contested()
 	if contested {
 		c.session.Abandoned(audience.Migrated)
 		c.conn.Abandon()
+	} else if known { // all its later reports come here too
+		c.appeal.unopposedUntil = mono.Never
 	}
-	return contested || !known && now.Sub(c.connectedAt) < budget.ReportGap
+	return contested || !known && now.Sub(c.connectedAt) < budget.TestimonyWithin
 }
 
 // appeals takes the next step of an appeal, and reports whether the session waits for one or has ended by one.
@@ -118,15 +122,15 @@ func (c *Cover) appealIsDue(now mono.Time, right backup.Right, goesOn bool) (due
 	if c.flagStage == flagUp {
 		return !goesOn || now >= c.flag.leaveAt, false
 	}
-	if right == backup.Quit && !a.knownLost && c.flagStage == flagUnknown { // the backup may only just have won
+	// An edge whose viewer has gone to the backup would only keep that on probation. What a paused one hears on waking is old.
+	reportedAt, raised := c.sender.TestifiedAt(), c.flagStage > flagDown
+	able := raised || c.sender.FedWithin(now, source.StarvedAfter) && !c.backups.Waking(now) && now.Sub(reportedAt) < budget.ReportGap
+	if right == backup.Quit && !a.knownLost && !c.backups.Flagged() { // the backup reads no flag, and may only just have won
 		a.knownLost, a.dueAt = true, max(a.dueAt, now.Add(budget.AppealAfter))
 	}
-	// An edge whose viewer has gone to the backup would only keep that on probation. What a paused one hears on waking is old.
-	reportedAt := c.sender.TestifiedAt()
-	able := c.flagStage > flagDown || c.sender.FedWithin(now, source.StarvedAfter) && !c.backups.Waking(now)
-	reports := now.Sub(reportedAt) < budget.ReportGap
-	if able && (reports || c.flagStage > flagDown) && now >= a.dueAt.Add(-budget.NominationTime) && c.backups.LeavePacts() {
-		due = reportedAt >= max(a.dueAt, c.raiseLate(now).Add(budget.NominationTime))
+	if able && now >= a.dueAt.Add(-budget.NominationTime) && c.backups.LeavePacts() {
+		upAt := c.raiseLate(now)
+		due = upAt != 0 && now.Sub(upAt) >= budget.FlagNotice && reportedAt >= max(a.dueAt, upAt.Add(budget.NominationTime))
 	}
-	return due, now.Sub(a.dueAt) < budget.TestimonyWithin && (right == backup.Wait || able && reports || c.flagStage > flagDown)
+	return due, now.Sub(a.dueAt) < budget.TestimonyWithin && (right == backup.Wait || able)
 }

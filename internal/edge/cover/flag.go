@@ -40,12 +40,11 @@ const (
 type flag struct {
 	reading  *transport.FlagReading
 	sentAt   mono.Time // the latest check about it
-	raisedAt mono.Time
+	upAt     mono.Time // when it was seen up, if that was too late
 	deadline mono.Time // by which it must be seen up
 	leaveAt  mono.Time // when to begin the appeal, or to ask for a new session
 	tries    uint8     // of readings that were to find it down
 	raised   bool      // this edge has raised it
-	late     bool      // for an appeal, and not in order to go on
 }
 
 // flagged reports whether the session's next leases are to have its backups read the flag.
@@ -120,14 +119,21 @@ func (c *Cover) beginToRaise(now mono.Time) {
 		}
 	case now >= deadline.Add(-lease.FlagWithin) && c.sender.SenderHeardAt() >= cutBy && now < c.backups.LeaseEndUnderFlag(c.conn.Counts().Packets) &&
 		(c.overlaps || c.backups.LeavePacts()):
-		c.flagStage, c.flag = flagRaising, flag{reading: transport.NewFlagReading(), raisedAt: now, deadline: deadline}
+		c.flagStage, c.flag = flagRaising, flag{reading: transport.NewFlagReading(), deadline: deadline}
 	}
 }
 
-// raiseLate raises a flag that may be down, so that a backup which wins late keeps away. It returns when that was done, or zero if no backup reads it.
+// raiseLate raises the flag before an appeal, so that a backup which wins late keeps away. It returns since when it has been seen up, or zero.
 func (c *Cover) raiseLate(now mono.Time) mono.Time {
-	if c.flagStage == flagDown || c.flagStage == flagMissed && !c.flag.late && c.flag.reading.Flag() != transport.FlagUp {
-		c.flagStage, c.flag = flagMissed, flag{reading: transport.NewFlagReading(), raisedAt: now, deadline: now.Add(budget.NominationTime), late: true}
+	f := &c.flag
+	if c.flagStage <= flagDown {
+		c.flagStage, *f = flagMissed, flag{reading: transport.NewFlagReading()}
 	}
-	return c.flag.raisedAt
+	if f.upAt == 0 && f.reading.Flag() == transport.FlagUp {
+		f.upAt = now
+	}
+	if f.upAt == 0 && c.flagStage == flagMissed && c.sender.TestifiedAt() >= now.Add(-budget.ReportGap) { // or the viewer has gone to the backup
+		f.deadline = now.Add(budget.FlagGap)
+	}
+	return f.upAt
 }

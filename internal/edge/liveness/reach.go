@@ -80,9 +80,9 @@ func (r *Reach) SeemsCutOff(now mono.Time) bool {
 	return r.Missed(now) > 0 || r.lost.Load() > r.unconnected.Load() && !r.UnconfirmedFor(now, warnFor)
 }
 
-// Missed returns how many sessions have lately failed to connect with no viewer heard between them, if that is more than chance.
+// Missed returns how many sessions have lately failed to connect with no viewer heard between them, if those and the viewers that were lost are more than chance.
 func (r *Reach) Missed(now mono.Time) int {
-	if count := r.unconnected.Load(); count >= lostInARow && now.Sub(mono.Time(r.lostAt.Load())) < warnFor {
+	if count := r.unconnected.Load(); count > 0 && r.lost.Load() >= lostInARow && now.Sub(mono.Time(r.lostAt.Load())) < warnFor {
 		return int(count)
 	}
 	return 0

@@ -44,6 +44,8 @@ const (
 	leastViewers = 3
 	// One edge in leftOneIn may be left at a time.
 	leftOneIn = 5
+	// With those on trial, leastEmptied may be even in a small zone, so that a second fault need not wait for the end of a trial.
+	leastEmptied = 2
 	// claimTime is how long an edge is suspect first. Of two that become so together, each has then heard of the other.
 	claimTime = 2 * loadsTakeUpTo
 	// aftermath is how long viewers may suffer from one stall: they may miss a group of frames, and count for a while after that.

@@ -109,7 +109,7 @@ func (j *Judge) suspect(now mono.Time, self Edge, peers []Edge) Verdict {
 		j.hold = 0
 	}
 	j.become(now, signal.Suspect)
-	if self.Health.Standing = signal.Suspect; !hasTurn(self, peers) {
+	if self.Health.Standing = signal.Suspect; !hasTurn(self, peers) || j.trialFrom == 0 && !zoneCanSpare(self, peers) {
 		j.since = now
 		return j.verdict()
 	}

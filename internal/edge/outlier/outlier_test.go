@@ -97,6 +97,30 @@ func TestAFifthOfAZoneIsLeftAtMost(t *testing.T) {
 	}
 }
 
+// Each edge suffers for a while, as soon as the last has been left.
+func TestEdgesOnTrialCountTowardsTheFifth(t *testing.T) {
+	const edges, fifth = 20, 4
+	z, emptied, most := newZone(edges, 100), map[int]bool{}, 0
+	for range 500 {
+		verdicts, _ := z.step(func(edge int) int {
+			if edge == len(emptied) {
+				return 100
+			}
+			return 0
+		})
+		atOnce := 0
+		for edge, verdict := range verdicts {
+			if verdict.Standing != signal.Well && verdict.Standing != signal.Suspect {
+				emptied[edge], atOnce = true, atOnce+1
+			}
+		}
+		most = max(most, atOnce)
+	}
+	if most != fifth {
+		t.Errorf("up to %d of %d edges were degraded or on trial", most, edges)
+	}
+}
+
 func TestViewersWhoAreDealtAtRandomSingleNoEdgeOut(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 300 {

@@ -77,6 +77,21 @@ func hasTurn(self Edge, peers []Edge) bool {
 	return ahead < max(inZone/leftOneIn, 1)
 }
 
+// zoneCanSpare reports whether one more edge may be emptied. One on trial has yet to take its share back, so it counts too.
+// In a zone that is short of machines, each edge would otherwise make the next suffer with its viewers, until most were empty.
+func zoneCanSpare(self Edge, peers []Edge) bool {
+	emptied, inZone := 0, 1
+	for _, e := range peers {
+		if e.Zone != self.Zone {
+			continue
+		}
+		if inZone++; e.Health.Standing != signal.Well && e.Health.Standing != signal.Suspect {
+			emptied++
+		}
+	}
+	return emptied < max(inZone/leftOneIn, leastEmptied)
+}
+
 // MayLeave reports whether a door should move a viewer who says that its video has stalled at an edge. That also helps
 // the viewers whom only one edge fails to reach, and those of an edge that has too few for a verdict.
 func MayLeave(self Edge, edges []Edge) bool {

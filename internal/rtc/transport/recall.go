@@ -45,6 +45,9 @@ func (s *Session) ViewerMoved(paths []udp.Ends) {
 
 func (s *Session) seek(paths []udp.Ends) {
 	for _, ends := range paths[:min(len(paths), maxRoutes)] {
+		if !ends.Peer.IsValid() { // a lease need not have a path
+			continue
+		}
 		id, r := stun.NewTransactionID(), recall{s, path{Path: ends.Path()}}
 		s.endpoint.recalls.Store(id, r)
 		r.check(id, recallGap)

@@ -69,6 +69,9 @@ const (
 	FlagGap = 60 * time.Millisecond
 	// FlagLife is how long an answer holds.
 	FlagLife = NominationTime / 2
+	// FlagNotice is how long an owner has seen the flag up before it appeals. A backup that has had its nomination followed
+	// within as long of finding the flag down is therefore the only edge that can send. Any other must wait for a report.
+	FlagNotice = 2 * NominationTime
 	// FlagPatience is how long a backup awaits one.
 	FlagPatience = 2 * time.Second
 	// FlagPoll is how often a backup looks for the answer.

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -60,4 +61,9 @@ func (l *leases) dueAt(now mono.Time) uint64 {
 		return max(due-lease.FlagLead, l.packets.DueAt(0))
 	}
 	return due
+}
+
+// Flagged reports whether a backup would read the flag before it took the session over.
+func (c *Cover) Flagged() bool {
+	return slices.ContainsFunc(c.leases.bonds[:], func(b *bond) bool { return b != nil && b.flagged() })
 }
