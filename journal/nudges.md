@@ -22,4 +22,5 @@ Each figure is one run, on a busy machine. The round trip was loopback's, so the
 | 15% | 2.41% | 0.32% | 65 | 0 |
 
 **A wrong guess.** We expected 2% to freeze viewers. With near arbiters the owner wins its claim before its term ends. The large runs' tunnels lost only about 1%, so their queues' delay was probably the larger cause, and nudges do nothing for that.
+A paused edge that woke echoed four nudges on every stream at once, and overflowed a short queue in 2 of 12 seeds of `paused-edge-wakes`. A nudge that is read just after a reply or an echo now gets none.
 The simulation's TCP has no such repair, so its schedules see only the nudges' cost.

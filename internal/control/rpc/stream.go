@@ -128,9 +128,10 @@ type pipe struct {
 	endpoint *Endpoint
 	conn     *tls.Conn
 	reader   *bufio.Reader
-	verified *keyed  // the secrets under which the peer was last accepted
-	nudger   *nudger // at the caller's end, unless the other would not understand it
-	echoes   bool    // this is the other end
+	verified *keyed    // the secrets under which the peer was last accepted
+	nudger   *nudger   // at the caller's end, unless the other would not understand it
+	echoes   bool      // this is the other end
+	wroteAt  time.Time // when that last sent a reply or an echo
 
 	// These are kept between messages, because new ones must look up how to code each type.
 	encoder     *codec.Encoder
@@ -156,6 +157,7 @@ func (p *pipe) verify() error {
 }
 
 func (p *pipe) send(message any) error {
+	p.wroteAt = time.Now()
 	p.encoder.ResetBytes(&p.body)
 	if err := errors.Join(p.encoder.Encode(message), p.verify()); err != nil {
 		return err
@@ -177,8 +179,10 @@ func (p *pipe) nextSize() (uint32, error) {
 		if size := binary.BigEndian.Uint32(length[:]); size > 0 || err != nil {
 			return size, err
 		}
-		if p.echoes {
+		// Nudges that have waited, as for a paused process, are read right after the reply. They say nothing about its loss.
+		if p.echoes && time.Since(p.wroteAt) >= nudgeSlack/2 {
 			p.nudge()
+			p.wroteAt = time.Now()
 		}
 	}
 }
