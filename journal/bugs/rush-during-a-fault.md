@@ -107,3 +107,6 @@ And while a neighbour is paused, an edge's calls to other nodes grow from about 
 
 Of 2,000 fresh seeds of `medley`, 10 failed. In three, a newcomer had waited about 1.6 s in the lines of two edges, was refused by both, and was then granted at the third, which viewers could not reach.
 A door now leaves such an edge out once an offer has a refusal in hand and is 0.7 s old. In `an-edge-is-cut-under-a-flood`, which provokes it, that took the failing seeds from 35 of 100 to 21.
+
+**A door said "queued" while a reply was overdue.** Its one call to an edge had been lost on a full path, and for the rest of the credit's life it answered that the edge admitted at its declared rate. That failed `paused-edge-wakes` in 1 of 174 seeds.
+It now says so only for half a second after the credit's pause, and then waits for the reply.

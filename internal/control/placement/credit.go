@@ -108,6 +108,8 @@ func (e *entry) answerFor(now mono.Time, offer *Offer) *signal.Refusal {
 		return absent
 	case last.Refusal != nil:
 		return errNoCredit
+	case e.credit.Shortfall == "" && now.Sub(e.usableAt) > signal.CreditLife/2:
+		return nil // the reply is overdue, so the door cannot say that the edge admits at its declared rate
 	}
 	return &signal.Refusal{Reason: signal.Queued, Limit: e.credit.Shortfall, Detail: "the edges are admitting other viewers as fast as they can"}
 }
