@@ -43,6 +43,8 @@ Bins of an eighth of a second cannot show that, but slots of 10 ms can: the edge
 
 **Two providers in one group.** The quickest trains were the wider link's, so the narrower one overflowed unseen, and its viewers were frozen 8.7% of the time in one seed of 30. A group now splits when a quarter of it has troubles alone. In that seed the two parts measured 6.4 and 4.9 Mbit/s, for links of 6.6 and 5.0.
 
+On real processes afterwards, in one run each behind 60 and 700 ms, the provider's viewers were frozen for 0.0% of the time from 16 s on. Their longest gaps before that were 2.7 and 1.6 s, and 78 and 74% of the link was used.
+
 **Cost.** A viewer outside any group pays a load and a compare for each tick and train, and about eight atomic stores a second. That was not benchmarked. A group's layers climb slowly, and its link is used to about 77%.
 
 ## The same controller for the whole edge

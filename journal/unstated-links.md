@@ -5,7 +5,7 @@
 **Decision.** `overload.path` stays, and the faults below were fixed in it. [Replacing it](one-connection.md) would have had to win some sixty schedules at once, and a trace of each sample showed that a few causes explained most of the loss.
 So the package has grown, and has two controllers: `path` for the edge, and `bottleneck` for groups. Running `path` for groups too was not tried.
 
-All figures are from the simulation. The schedules `crowd-fills-*` bring 1.2 to 1.5 times what a link of about 20 Mbit/s carries on the lowest layer.
+Figures are from the simulation, unless they say otherwise. The schedules `crowd-fills-*` bring 1.2 to 1.5 times what a link of about 20 Mbit/s carries on the lowest layer.
 
 ## What the traces showed
 
@@ -28,6 +28,19 @@ All figures are from the simulation. The schedules `crowd-fills-*` bring 1.2 to 
 | 0.4 to 1 s | 88% | 90 | 0 of 8 |
 | A policer | 94% | 112 | 9 of 12, and a sixth of all viewers |
 
+The rows for 40 ms and more were measured before layers stopped leaving room for keyframes.
+
+These runs had real processes behind `tbf`, with a third of the viewers stock Pion, on a busy Xeon. Each row is one run. Nobody was sent away.
+
+| Link | In use from 20 s on | Froze for over 1 s | Longest gap |
+|---|---|---|---|
+| 43 Mbit/s, 700 ms | 89% | 0 of 91 | 0.8 s |
+| 43 Mbit/s, 12 ms | 85% | 7 of 74 | 1.3 s |
+| 61 Mbit/s, 12 ms | 87% | 0 of 115 | 0.6 s |
+| 43 Mbit/s, a policer | 89% | 0 of 91 | 0.7 s |
+| The same again | 90% | 26 of 105 | 1.9 s |
+| 61 Mbit/s, a policer | 86% | 6 of 118 | 1.4 s |
+
 ## Wrong guesses
 
 - **That the edge can tell whether bits or packets are short.** Three forms of that inference were tried, to fill only a path that is short of bits. Each was wrong on some paths that limit packets, which then ran 91% full and lost frames in 2 seeds of 12. Or it found no evidence, as with a thick stream, whose packets are all alike. Giving the last part to layers alone needs no such knowledge.
@@ -45,3 +58,7 @@ All figures are from the simulation. The schedules `crowd-fills-*` bring 1.2 to 
 
 A policer gives no warning. If the first overflow also makes viewers ask for a keyframe, the sender cannot be asked again for 2 s, and all who have just risen stay too high for that long.
 Only raising layers slowly on every edge would prevent that, at a cost of seconds for each kickoff. Holding back just those who are due to fall would halve the number who freeze, by reckoning. Neither was built.
+
+In the run that froze viewers behind a queue of 12 ms, the edge stopped lowering layers for 0.2 s just as it reached 50 viewers. Probably a first limit that was too low had been disproved, and was lifted outright. Staying wary after that was not tried.
+
+The scenario `link-unstated` still fails. In one run it had 114 clean viewers for each Gbit/s, with 85.5% in use and a delay p99 of 92 ms. The links overflowed at the failover, before any edge had logged a lowered layer, and a witness that loses a packet is not clean.

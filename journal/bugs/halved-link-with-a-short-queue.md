@@ -24,7 +24,7 @@ Trains then keep to half of that depth, and repairs to two thirds.
 | Such a train counts for six | 14 of 30 |
 | It sets the rate | 6 of 30 |
 | Repairs and trains keep to the depth | 4 of 30 |
-| Two packets will do, if the last train's were as far apart | 11 of 200, for 14 of 1,200 viewers. Those were not traced |
+| Two packets will do, if the last train's were as far apart | 11 of 200, for 13 of 1,200 viewers. Those were not traced |
 
 A first try also asked for a wait beyond the jitter, and never fired: a link that is taken to be fast has its queue measured as jitter.
 
