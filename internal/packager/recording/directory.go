@@ -15,7 +15,8 @@ import (
 // lockName is a file that no broadcast's folder can be called.
 const lockName = ".lock"
 
-var urlScheme = regexp.MustCompile(`^[a-zA-Z][a-zA-Z0-9+.-]*://`)
+// urlScheme also matches a bucket's URL that has been cleaned as a path.
+var urlScheme = regexp.MustCompile(`^([a-zA-Z][a-zA-Z0-9+.-]*://|[sS]3:/)`)
 
 // directory is a recorder's claim to the directory of its recordings. It is safe for concurrent use.
 type directory struct {

@@ -136,7 +136,7 @@ func TestARunOfLostFramesIsOneHoleThatAClipListsOnlyIfItTouchesIt(t *testing.T) 
 }
 
 func TestAURLIsNoDirectory(t *testing.T) {
-	for dir, isURL := range map[string]bool{"s3://bucket/cup": true, "HTTPS://example.com": true, "gs+x://b": true, "/mnt/s3://x": false, "recordings": false, "a:b": false} {
+	for dir, isURL := range map[string]bool{"s3://bucket/cup": true, "HTTPS://example.com": true, "gs+x://b": true, "s3:/bucket/cup": true, "/mnt/s3://x": false, "recordings": false, "a:b": false} {
 		if err := CheckDirectory(dir); (err != nil) != isURL {
 			t.Errorf("%s gives %v", dir, err)
 		}

@@ -159,6 +159,7 @@ func (r *Recorder) copyFolder(ctx context.Context, f *spooled) (unsent int64, er
 	if err != nil {
 		return 0, err
 	}
+	f.renewInits(journals)
 	waiting, err := f.unsentMedia()
 	shelf := r.shelf(f.id)
 	if err == nil && f.stored == nil {
@@ -218,6 +219,15 @@ func (f *spooled) grownJournals() (map[string][]byte, error) {
 		f.size, f.changedAt = sum, time.Now()
 	}
 	return texts, err
+}
+
+// renewInits has the initialisation sections sent again with each new journal. A lifecycle rule would otherwise delete them with a long stream's first segments.
+func (f *spooled) renewInits(journals map[string][]byte) {
+	for name := range journals {
+		if f.stored[name] == 0 {
+			maps.DeleteFunc(f.sent, func(file string, _ uint32) bool { return strings.HasPrefix(file, "init-") })
+		}
+	}
 }
 
 func (f *spooled) unsentMedia() (sizes map[string]int64, err error) {
