@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net/netip"
 	"net/url"
@@ -78,10 +79,20 @@ func (c *Certificate) note(event string, data map[string]any, log *slog.Logger) 
 // Manage loads the certificate or orders one, and keeps it renewed until the context ends. The door must be serving.
 func (c *Certificate) Manage(ctx context.Context) {
 	defer c.cache.Stop()
-	if err := c.magic.ManageAsync(ctx, []string{c.domain}); err != nil {
+	if err := errors.Join(c.discardIfDamaged(ctx), c.magic.ManageAsync(ctx, []string{c.domain})); err != nil {
 		c.failure.Store(&err)
 	}
 	<-ctx.Done()
+}
+
+// discardIfDamaged deletes a stored certificate that cannot be loaded. The library would neither replace nor report it.
+func (c *Certificate) discardIfDamaged(ctx context.Context) error {
+	stored, err := c.magic.CacheManagedCertificate(ctx, c.domain)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		c.cache.Remove([]string{stored.Hash()}) // or it would not be renewed before the next review
+		return nil
+	}
+	return c.magic.Storage.Delete(ctx, certmagic.StorageKeys.CertsSitePrefix(c.magic.Issuers[0].IssuerKey(), c.domain))
 }
 
 // TLSConfig returns a configuration that presents the latest certificate, and answers the authority's challenges.

@@ -131,3 +131,18 @@ func TestADoorGetsItsCertificateRenewsItAndKeepsIt(t *testing.T) {
 	startDoor(t, folder, "127.0.0.1:443")
 	testkit.Eventually(t, patience, "it has it after a restart, while the authority is down", func() bool { return shown() != "" })
 }
+
+func TestADamagedCertificateIsReplaced(t *testing.T) {
+	if testkit.Slow(t); !testkit.OwnNetwork(t, "") {
+		return
+	}
+	startAuthority(t)
+	folder := t.TempDir()
+	site := filepath.Join(folder, "certificates/127.0.0.1-14000-dir", domain)
+	testkit.Must(0, os.MkdirAll(site, 0o700))
+	for _, suffix := range []string{".crt", ".key", ".json"} {
+		testkit.Must(0, os.WriteFile(filepath.Join(site, domain+suffix), []byte("{}"), 0o600))
+	}
+	startDoor(t, folder, "127.0.0.1:443")
+	testkit.Eventually(t, patience, "the door has a certificate", func() bool { return shown() != "" })
+}
