@@ -4,7 +4,7 @@
 On a machine that was too slow, its ffmpeg was replaced every 6 s, and `status` advised keyframes that the encoder already had.
 
 **Result.** OBS 29 on its defaults plays by RTMP and by SRT (`-obs`): 605 and 614 pictures in 20 s of audio, 1280x720 at 2.5 and 2.7 Mbit/s, with no warning from the origin.
-`BenchmarkIngest` with 1080p30 and two B-frames, on three cores of a busy Xeon guest, took 116, 135 and 140% of a core against an estimate of 149. It added 192 to 200 ms at the median, and 353 to 848 ms at the 99th percentile. A fourth run delivered only 387 of its 450 pictures, and its cause was not traced.
+`BenchmarkIngest` with 1080p30 and two B-frames, on three cores of a busy Xeon guest, took 116, 135 and 140% of a core against an estimate of 149. It added 192 to 200 ms at the median, and 353 to 848 ms at the 99th percentile. A fourth run delivered only 387 of its 450 pictures, and its cause was not traced. A later conversion that was starved of cores for 3 s [lost 63 pictures too](bugs/conversion-stays-small.md), which is what one replacement of an ffmpeg that is 2 s behind costs.
 
 ## Decisions
 

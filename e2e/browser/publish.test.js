@@ -1,7 +1,10 @@
 import assert from 'node:assert/strict';
+import { execFile } from 'node:child_process';
 import { test } from 'node:test';
+import { promisify } from 'node:util';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
+import { installed } from './support/programs.js';
 import { goLive, openStudio } from './support/studio.js';
 import { sleep, until } from './support/wait.js';
 import { plays, sounds } from './support/watch-page.js';
@@ -30,26 +33,47 @@ test('the publish page previews a chosen device, takes a corrected link and surv
   assert.equal(offers, 1);
 });
 
-test('a camera that is turned while it sends is shown upright', async (t) => {
-  const cluster = await Cluster.start(t, { edges: 1 });
+/**
+ * Publishes a camera of 320x180 as cam1, and returns its page. The page's `rotation` is the camera's angle.
+ * @param {import('node:test').TestContext} t
+ * @param {Cluster} cluster
+ * @param {number} rotation
+ */
+async function publishTurned(t, cluster, rotation) {
   const studio = await openPage(t, 'about:blank');
-  await studio.addInitScript(`navigator.mediaDevices.getUserMedia = async () => {
+  await studio.addInitScript(`window.rotation = ${rotation}; navigator.mediaDevices.getUserMedia = async () => {
     const track = new MediaStreamTrackGenerator({ kind: 'video' });
     const writer = track.writable.getWriter();
     let shade = 0;
     setInterval(() => writer.write(new VideoFrame(new Uint8Array(320 * 270).fill(shade++ & 255),
-      { format: 'I420', codedWidth: 320, codedHeight: 180, timestamp: performance.now() * 1000, rotation: window.rotation ?? 0 })), 50);
+      { format: 'I420', codedWidth: 320, codedHeight: 180, timestamp: performance.now() * 1000, rotation: window.rotation })), 50);
     await new Promise((resolve) => setTimeout(resolve, 200));
     return new MediaStream([track]);
   }`);
   await studio.goto(`${cluster.door}/publish/cup/cam1#token=${cluster.publishToken}`);
   await goLive(studio).click();
   await studio.getByText('Live on').waitFor();
+  return studio;
+}
+
+test('a camera that is turned while it sends is shown upright', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1 });
+  const studio = await publishTurned(t, cluster, 0);
   const page = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`);
   for (const [rotation, height] of [[0, 180], [90, 320], [0, 180]]) {
     await studio.evaluate(`window.rotation = ${rotation}`);
     await plays(page, 'cam1', height);
   }
+});
+
+test('a turned camera is upright in HLS', { todo: 'it lies on its side: see journal/bugs/turned-camera-is-sideways-in-hls.md' }, async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1'] });
+  await publishTurned(t, cluster, 90);
+  const index = `${cluster.node('packager-1').http}/hls/cup/cam1/index.m3u8?token=${cluster.token}`;
+  await until('a playlist', async () => (await fetch(index)).ok);
+  // ffmpeg turns its pictures by the angle that the file states, as a player does.
+  const { stdout } = await promisify(execFile)(installed('ffmpeg'), ['-v', 'error', '-i', index, ...'-an -frames:v 1 -f framemd5 -'.split(' ')], { timeout: 30_000 });
+  assert.equal(stdout.match(/#dimensions 0: (\S+)/)?.[1], '180x320');
 });
 
 test('a publish page that is replaced stops, and one with a priority stands by and takes over', async (t) => {

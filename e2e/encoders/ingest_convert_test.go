@@ -103,7 +103,7 @@ func TestIngestBoundsItsConversions(t *testing.T) {
 	const large = "-re -f lavfi -i smptebars=s=1280x720:r=30 -re -f lavfi -i sine=r=48000 -c:a aac "
 	first := publish(t, g.ffmpeg("rtmp", target(t), large+usualX264))
 	wantHeights(t, 360)
-	awaitFeed(t, streamOf(t), status.FeedImpaired, "the video is converted to 360 lines, since the gateway cannot keep up with 720")
+	awaitFeed(t, streamOf(t), status.FeedImpaired, "the video is converted to 360 lines, since the gateway could not keep up with 720")
 	other := strings.Replace(target(t), "?", "-2?", 1)
 	if output, _ := g.ffmpeg("rtmp", other, large+usualX264+"-t 10").CombinedOutput(); !strings.Contains(string(output), "too few cores") {
 		t.Errorf("an encoder for which no cores are left was told: %s", output)
@@ -157,7 +157,7 @@ exec ffmpeg "$@"
 		options, says string
 		lines         int
 	}{
-		"made-smaller":  {usualX264, "the video is converted to 360 lines, since the gateway cannot keep up with 480", 360},
+		"made-smaller":  {usualX264, "the video is converted to 360 lines, since the gateway could not keep up with 480", 360},
 		"left-as-it-is": {plainH264 + "-g 120", "The gateway cannot convert it, because its machine has not kept up", 480},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -171,6 +171,28 @@ exec ffmpeg "$@"
 				t.Errorf("only %d pictures have come", len(pictures))
 			}
 		})
+	}
+}
+
+// The gateway's ffmpeg is slow until the video has been made smaller, as on a machine that is busy for a moment.
+func TestIngestReturnsToTheFullSize(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, `the video stays small`) {
+		return
+	}
+	slow := filepath.Join(t.TempDir(), "ffmpeg")
+	script := `#!/bin/sh
+case "$*" in *480\*min*) [ -e "$0.idle" ] || exec ffmpeg -readrate 0.5 "$@" ;; esac
+exec ffmpeg "$@"
+`
+	testkit.Must(0, os.WriteFile(slow, []byte(script), 0o700))
+	g := startGateway(t, door(), "--ffmpeg", slow)
+	publish(t, g.ffmpeg("rtmp", target(t), "-re -f lavfi -i smptebars=s=320x480:r=30 -re -f lavfi -i sine=r=48000 -c:a aac "+usualX264))
+	g.awaitOutput(t, "the video is converted to 360 lines")
+	wantHeights(t, 360)
+	testkit.Must(0, os.WriteFile(slow+".idle", nil, 0o600))
+	if !eventually(10*time.Second, func() bool { layers := senderOf(t).Layers; return len(layers) == 1 && layers[0].Height == 480 }) {
+		t.Error("the video stays small")
 	}
 }
 

@@ -296,7 +296,7 @@ func (v *videoRoute) describe() {
 	case trouble != nil:
 		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video freezes, since converting it to %d lines keeps failing: %s (ffmpeg: %v)", v.lines, v.remedy(), trouble)})
 	case v.lines < v.fullLines():
-		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video is converted to %d lines, since the gateway cannot keep up with %d: %s", v.lines, v.fullLines(), v.remedy())})
+		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video is converted to %d lines, since the gateway could not keep up with %d: %s. It stays so until the encoder reconnects", v.lines, v.fullLines(), v.remedy())})
 	case v.flaw == errHEVC:
 		v.report(note{converting: true, text: "the video passes untouched, and is also converted to H.264, since many browsers cannot play HEVC"})
 	case v.flaw != nil:

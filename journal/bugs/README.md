@@ -7,6 +7,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
+- [A conversion that was made smaller stays so](conversion-stays-small.md)
 - [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
@@ -32,6 +33,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
+- [A turned camera lies on its side in HLS and recordings](turned-camera-is-sideways-in-hls.md)
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [Three freezes that the known issues listed without a record](unrecorded-freezes.md)

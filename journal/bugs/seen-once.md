@@ -26,6 +26,8 @@ Four more came later:
 - `overload/processor-2x` had [one `full` that the judge found false](../third-sweep.md).
 - Seed 304 of `scale/share` [broke P4 157 times](../four-hundred-thousand.md), and left a quarter of 2,020 viewers clean. Seeds 301, 302, 303 and 305 passed. Seed 202 failed on a starved machine.
 
+A model tester restarted a gateway with `--ladder 180:300,90:100:av1,180:300:av1`, on three cores that several browsers were using. Both sessions opened within a second, and the stream went on air 23 s later. No log had an error. Six further starts, one of them beside eight busy loops, took under 2 s.
+
 The death that left viewers without video for 23 s, the `measuring` in a failover and the `busy` at an edge with just enough seats were not repeated, for lack of time.
 [A door's wrong `unavailable`](unavailable-for-full-after-a-death.md) and [two long waits in a failover](rush-during-a-fault.md#under-the-stricter-checks) have since been fixed. Whether they had a part in these is not known.
 

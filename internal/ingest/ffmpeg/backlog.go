@@ -10,6 +10,7 @@ const maxBacklogBytes = 32 << 20
 type Backlog struct {
 	pictures []feed.Packet
 	bytes    int
+	replayed bool // a child has had to catch up on them
 }
 
 // Add takes the video's next picture.

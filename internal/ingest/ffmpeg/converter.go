@@ -122,9 +122,8 @@ func (c *Converter) start(now time.Time, latest feed.Packet) {
 	const rounding = time.Millisecond
 	job, opening, from := c.job, []feed.Packet{latest}, max(latest.PTS, c.notBefore)
 	if job.video != "" {
-		if opening = c.backlog.pictures; len(opening) > 1 {
-			c.backlog = Backlog{} // if these pictures fail a child, more of them would fail the next
-		}
+		opening = c.backlog.pictures
+		c.backlog.replayed = len(opening) > 1
 		c.format.beginAt(job.video, opening[0])
 		for _, picture := range opening[1:] {
 			c.format.changesAt(job.video, picture)
@@ -175,6 +174,9 @@ func (c *Converter) fallBehind(now time.Time) {
 }
 
 func (c *Converter) fail(now time.Time, err error) {
+	if c.backlog.replayed && (c.child == nil || !c.child.yielded.Load() || errors.Is(err, errTooSlow)) {
+		c.backlog = Backlog{} // if these pictures have failed a child, more of them would fail the next
+	}
 	c.Close()
 	if now.Sub(c.startedAt) > steadyTime {
 		c.pause = 0

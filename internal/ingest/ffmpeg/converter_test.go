@@ -231,3 +231,40 @@ func TestALadderOfUnevenPicturesHasKeyframesEveryTwoSeconds(t *testing.T) {
 		}
 	})
 }
+
+// The source has one keyframe, so each child but the first depends on the pictures that the one before began with.
+func TestOnlyPicturesThatHaveFailedAChildAreKeptFromTheNext(t *testing.T) {
+	ladder := Ladder{{90, 100, feed.H264}}
+	program, err := ladder.Find(t.Context(), "ffmpeg")
+	if err != nil {
+		t.Skip(err)
+	}
+	const encode = "-v error -f lavfi -i testsrc2=s=160x90:r=30 -frames 200 -c:v libx264 -tune zerolatency -f mpegts -"
+	source := mpegts.NewReader(bytes.NewReader(testkit.Must(exec.CommandContext(t.Context(), string(program), strings.Fields(encode)...).Output())))
+	var backlog Backlog
+	for range 30 {
+		backlog.Add(feed.H264, testkit.Must(source.Read()))
+	}
+	job, _ := ladder.From(feed.H264)
+	made := make(chan struct{}, 200)
+	converter := NewConverter(program, job, func(int, feed.Packet) { made <- struct{}{} }, slog.New(slog.DiscardHandler))
+	defer converter.Close()
+	converter.TakeOver(backlog, 0)
+	for range 20 {
+		converter.Write(testkit.Must(source.Read()))
+	}
+	select {
+	case <-made:
+	case <-time.After(30 * time.Second):
+		t.Fatal("no picture has come")
+	}
+	converter.child.stop()
+	converter.program = "false" // the next child yields nothing
+	if converter.Write(testkit.Must(source.Read())); converter.child == nil {
+		t.Fatal("after a child that worked, the next waits for a keyframe")
+	}
+	<-converter.child.exited
+	if converter.Write(testkit.Must(source.Read())); converter.backlog.pictures != nil {
+		t.Error("pictures that have failed a child are kept for the next")
+	}
+}
