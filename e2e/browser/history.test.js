@@ -6,6 +6,16 @@ import { ROOT } from './support/programs.js';
 import { sleep, until } from './support/wait.js';
 import { plays } from './support/watch-page.js';
 
+const TIME_FRAMES = `{
+  const video = document.querySelector('video');
+  let last = performance.now();
+  window.longestGap = 0;
+  video.requestVideoFrameCallback(function note(now) {
+    [longestGap, last] = [Math.max(longestGap, now - last), now];
+    video.requestVideoFrameCallback(note);
+  });
+}`;
+
 test('after a viewer has left, its history has the freeze that its player showed, and another\'s has its failure to start', async (t) => {
   const cluster = await Cluster.start(t, { edges: 1, seats: 1 });
   const sender = await cluster.send([{ stream: 'game' }]);
@@ -25,15 +35,19 @@ test('after a viewer has left, its history has the freeze that its player showed
   await plays(ann, 'game');
   const bob = await openPage(t, `${cluster.door}/watch/cup#token=${cluster.sign('--holder=bob')}`);
   await bob.locator('[data-state="full"]').waitFor();
+  await ann.evaluate(TIME_FRAMES);
   await sleep(1500);
   process.kill(sender.pid, 'SIGSTOP');
   await sleep(1500);
   process.kill(sender.pid, 'SIGCONT');
   await sleep(1500);
+  const shown = Number(await ann.evaluate('longestGap')) / 1000; // on a busy machine, queued frames fill a part of the pause
   await bob.goto('about:blank');
   await ann.goto('about:blank');
 
-  assert.ok((await eventOf('ann', 'player-freeze')).seconds >= 0.4); // on a busy machine, queued frames fill a part of the pause
+  const { seconds } = await eventOf('ann', 'player-freeze');
+  t.diagnostic(`the picture stood for ${shown} s, and the history has ${seconds} s`);
+  assert.ok(seconds > Math.min(1, shown - 0.3));
   assert.equal((await eventOf('bob', 'player-no-start')).reason, 'full');
   const fleetPage = await openPage(t, admin);
   await fleetPage.locator('#quality', { hasText: /linux|mac/ }).waitFor();

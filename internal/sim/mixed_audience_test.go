@@ -31,9 +31,9 @@ func (w *world) arriveForOther(count int, span time.Duration) audience {
 }
 
 // startTwoStreams starts edges of 10 Mbit/s and two streams of 50 kbit/s, and returns the sender of otherStream.
-// Their keyframes are no larger than other frames, so the edges always fill the same share of their paths.
-func (w *world) startTwoStreams(edges int) *sender {
-	l := twoEdges(stream{frameRate: 10, bitrates: [...]int{50_000, 50_000, 50_000}, keyRatio: 1}, 100*time.Millisecond, simnet.Path{Bitrate: 10.5e6, Queue: 100 * time.Millisecond})
+// With a keyRatio of 1, the edges always fill the same share of their paths.
+func (w *world) startTwoStreams(edges, keyRatio int) *sender {
+	l := twoEdges(stream{frameRate: 10, bitrates: [...]int{50_000, 50_000, 50_000}, keyRatio: keyRatio}, 100*time.Millisecond, simnet.Path{Bitrate: 10.5e6, Queue: 100 * time.Millisecond})
 	l.edges, l.doors, l.maxMbit, l.viewerPath = edges, 1, 10, simnet.Path{Delay: 10 * time.Millisecond}
 	w.start(l)
 	return w.publishAs(otherStream, "")
@@ -55,7 +55,7 @@ func wasToldOf(reason string) func(*watcher) bool {
 
 // thinBesideThick has two viewers take most of an edge's path. Three more ask for a sixtieth of that each.
 func thinBesideThick(w *world) {
-	w.startTwoStreams(1).gain = thickGain
+	w.startTwoStreams(1, 2).gain = thickGain
 	time.Sleep(5 * time.Second)
 	w.seatThick(w.edges[0])
 	time.Sleep(15 * time.Second)
@@ -66,7 +66,7 @@ func thinBesideThick(w *world) {
 
 // newestGrowThick overloads an edge with the stream of its newest viewers. All would fit with only three of those.
 func newestGrowThick(w *world) {
-	other := w.startTwoStreams(1)
+	other := w.startTwoStreams(1, 2)
 	oldest := w.settle(60)
 	w.arriveForOther(8, time.Second)
 	time.Sleep(15 * time.Second)
@@ -77,7 +77,7 @@ func newestGrowThick(w *world) {
 
 // thinMigrateToThick kills the edge of many thin viewers. Their backup has room for them all, but not for one more like its own.
 func thinMigrateToThick(w *world) {
-	w.startTwoStreams(2).gain = thickGain
+	w.startTwoStreams(2, 2).gain = thickGain
 	time.Sleep(5 * time.Second)
 	w.seatThick(w.edges[1])
 	crowd := w.arrive(25, 5*time.Second)
@@ -92,7 +92,7 @@ func thinMigrateToThick(w *world) {
 
 // thickCrowdIsRefused fills two edges with a thick stream, for which a crowd goes on asking. Viewers of a thin one then take what is left of both.
 func thickCrowdIsRefused(w *world) {
-	w.startTwoStreams(2).gain = thickGain
+	w.startTwoStreams(2, 1).gain = thickGain
 	time.Sleep(5 * time.Second)
 	w.seatThick(w.edges[0])
 	w.seatThick(w.edges[1])

@@ -82,3 +82,57 @@ A model reviewer listed 26 checks that were weakened between 0f49a61 and f187c20
 - CI runs the audit with `-untimed`, so there its judge fails only on P1, P2 or a wrong stream. That passes over a real regression: a drain now freezes a stock encoder's viewers for over 3 s, and `TestTheTreeFails` fails on that without the flag. It passed at f187c207.
 - `default-trail-takeover` adds the trail to every limit on a gap. The same schedule with the plain limits stands beside it as an expected failure.
 - The simulation's check of `busy` is stricter, but for one case. An edge's path now bears it out at 65% and not 75%, and so do its seats, if that edge is the door or the offer waited for a second.
+
+## The review of the changes since 61bcaf98
+
+A model who did not write the changes read the tests, judges and scenarios that lost or changed lines up to dea63bf6, and ran the first forms of those below. Those that are not named are as strict as before, or only follow a change of the interface.
+Tests that were both added and changed in that span were read only in part.
+
+### Looser, and left so
+
+| Check | The change | The first form today |
+|---|---|---|
+| `thick-crowd-is-refused` | The thick stream grew from 54 to 66 times the thin one, and keyframes shrank to the size of other frames | 11 seeds of 24 fail, and 6 with only the keyframes restored: thin viewers are refused beside a thick crowd. The size had to grow, since a third viewer fitted. Whether those 6 refusals are true was not traced, and they have no expected failure |
+| `halved-link` | Its queues began at 100 ms, then 150, and now 200, each time after it failed | 1 of 24 fails. [The bug](halved-link-with-a-short-queue.md) is open, and no schedule has 110 to 200 ms |
+| `evensOut` in the lab's judge | A move after a stay of 20 s is not needless, if the new edge has even one viewer fewer | Read only. `needless_moves` and `left_healthy_edge` can no longer see viewers who are passed around every 20 s. That case has no test |
+| `migrate-owner-fails` | Its viewers are pinned, so none is moved for balance | 9 of 24 fail, only as "asked again". Every limit on a gap holds |
+| `migrate-edge-stutters` | Its peers have too few viewers for the edge to be found degraded | All 24 fail, only as "migrated", which is now wanted. Every limit on a gap holds |
+| `zone-is-lost` | Status is checked in half of the seeds, 2 s later | 200 pass. It had failed by chance, and nothing has fixed that race, so it is not restored |
+| `narrows-with-sound` | An inquiry that keeps its session is not "asked again" | Read only. It is right, as inquiries are new |
+| The overload controller's | The stated path fell from 200 to 177 Mbit/s, so that the old counts hold as edges fill more. Lowered viewers are weighed by what they save | At 200, four tests fail, as more viewers fit. The weighing makes the floors stricter and the ceiling of 480 looser |
+| A bucket's outage | The export's end is compared with what the packager confirmed, and not with the sender's last 30 frames | Read only. A tail that the packager never stored now passes |
+| A hidden tab's failover | It sets `adaptive: false` | Read only. It no longer tests the default player, which takes only audio there |
+
+`TestMostCrowdsFillAnUnstatedLinkAndKeepTheirPictures` is new and slack: it allows each fault in 8 runs of 24, where its comment expects a tenth. `narrows-tightly` tolerates a long gap, with no known issue of its own.
+
+### Restored or tightened
+
+| Check | What it let pass | Now |
+|---|---|---|
+| The browser's test of a history | Its 1 s became 0.4 s, which is the least that the player reports, so any report passed | 1 s again, unless the page itself measured under 1.3 s. 20 runs under load pass |
+| The other three schedules of a thick stream | Their keyframes had shrunk too, without need | Restored; 200 seeds of each pass |
+| `TestChildrenWithVeryLongStepsAreNotTakenForAFullLink` | 40 seeds became 12 | 40 pass |
+| `watcher.Ended` | It takes `too-many-screens` from any viewer with a token, and the first screens left unjudged | None of those may be ended; 200 seeds of both schedules pass |
+| The handshake's tests | A build that did not compare the Finished passed them all | `TestASealedFinishedOfAnotherTranscriptDoesNotCount` fails on it |
+
+### As strict, or stricter
+
+- **A witness whose own socket overflowed** is no longer judged on its wire. One such loss voids the run, and its decoder and its indexes are still judged.
+- **The early return of `hasRoom`** gives the same verdicts: no edge takes away more than its seats, and `forgiven` never exceeds the margin.
+- **The lost zones** are stricter. Two expected failures and a standing one now pass, and a cut has 0.5 or 0.6 s where it had 6.5 or 7. The appeal keeps its limits, with 6 seeds in place of 12.
+- **`TestLargeTree`** keeps 20 kB with busy edges. The longer limit on real time applies only from `-nodes 250`.
+- **`withoutLowerLayers`** keeps five schedules' edges full, now that movers fit on lower layers. The test of renewed terms needs its second stream to bring a migration about, and the raised priority after a lost sender avoids a true refusal.
+
+### The lab's large runs
+
+- **`scale/zone` has no witness in the lost zone,** since its witnesses are `local`. No migration there is judged on the wire, or for P7. Every viewer's decoder and SRTP indexes are.
+- **`beside` leaves placement out.** Every viewer names its edge, so the surge tests no door's choice, nobody is moved for balance, and `left_healthy_edge` is easier. Edges are 28% full, and reports come every 400 ms.
+- **The record holds neither the delays between the zones nor `--awake`.** The scenario passes as well without delays. Spinning cores wake sooner than a user's would, so a figure of delay must say that they spun.
+- Time that is stolen from a spinner counts as busy. That overstates the load and can lower a measured speed, and no verdict reads it. The rule on stolen time acts only before a run.
+
+### The handshake
+
+The fingerprint, the CertificateVerify and the Finished are checked, over the whole transcript, and no step can be skipped. Fragments are bounded. Repeats and backups send the same sealed bytes, so no nonce serves two texts.
+Builds without the fingerprint, the signature, the epoch or the record's number each fail a test. One mistake was found: [repeated hellos were amplified](repeated-hellos-were-amplified.md).
+
+[The journal](../join-cost.md#fifth-look-our-own-steps) does show that the library misses 1,100 joins a second, with 610 to 680 in three runs. Our own steps miss it too, with 809 to 934. Over HTTPS, by which browsers join, their 3% is within the runs' spread.

@@ -3,7 +3,7 @@
 //
 // It only puts the steps in order. Pion reads and writes the messages, and opens and seals the records,
 // and the rest of the cryptography is the standard library's. Pion's own connection takes the same steps
-// for twice the processor time, which an edge cannot spare when a thousand viewers come at once (journal/join-cost.md).
+// for more processor time than an edge can spare when a thousand viewers come at once (journal/join-cost.md).
 // Edges answer viewers with this package, and the lab's crowds use its client. Senders, links and the Go client use Pion's connection.
 package handshake
 

@@ -13,7 +13,7 @@ import (
 func TestChildrenWithVeryLongStepsAreNotTakenForAFullLink(t *testing.T) {
 	testkit.Slow(t)
 	t.Parallel()
-	for seed := uint64(1); seed <= 12; seed++ {
+	for seed := uint64(1); seed <= 40; seed++ {
 		w := newWorld(seed)
 		w.selective, w.delay, w.warnings = true, everywhere(time.Millisecond), new(bytes.Buffer)
 		w.tournament(shape{origins: 2, relays: 2, edges: 8}, 6, heavy)
