@@ -85,7 +85,7 @@ A model reviewer listed 26 checks that were weakened between 0f49a61 and f187c20
 
 ## The review of the changes since 61bcaf98
 
-A model who did not write the changes read the tests, judges and scenarios that lost or changed lines up to dea63bf6, and ran the first forms of those below. Those that are not named are as strict as before, or only follow a change of the interface.
+A model who did not write the changes read the tests, judges and scenarios that lost or changed lines up to c1ed2346, and ran the first forms of those below. Those that are not named are as strict as before, or only follow a change of the interface.
 Tests that were both added and changed in that span were read only in part.
 
 ### Looser, and left so
@@ -104,6 +104,7 @@ Tests that were both added and changed in that span were read only in part.
 | A hidden tab's failover | It sets `adaptive: false` | Read only. It no longer tests the default player, which takes only audio there |
 
 `TestMostCrowdsFillAnUnstatedLinkAndKeepTheirPictures` is new and slack: it allows each fault in 8 runs of 24, where its comment expects a tenth. `narrows-tightly` tolerates a long gap, with no known issue of its own.
+`congested-zone-appeals` is new too. It forgets its viewers before the end, so only their frames are judged, and it loses a few sessions.
 
 ### Restored or tightened
 
@@ -119,6 +120,9 @@ Tests that were both added and changed in that span were read only in part.
 
 - **A witness whose own socket overflowed** is no longer judged on its wire. One such loss voids the run, and its decoder and its indexes are still judged.
 - **The early return of `hasRoom`** gives the same verdicts: no edge takes away more than its seats, and `forgiven` never exceeds the margin.
+- **The memo of `saturated`** does too, since a series is read by whole seconds.
+- **The senders' lag** no longer voids a run once that has ended. It misses only a frame that is still overdue at the end, and a late sender can only harm the server's figures.
+- **The judge of HLS** only gained rules. The encoders' tests follow the gateway's new conversions, and still require its refusal where it cannot convert.
 - **The lost zones** are stricter. Two expected failures and a standing one now pass, and a cut has 0.5 or 0.6 s where it had 6.5 or 7. The appeal keeps its limits, with 6 seeds in place of 12.
 - **`TestLargeTree`** keeps 20 kB with busy edges. The longer limit on real time applies only from `-nodes 250`.
 - **`withoutLowerLayers`** keeps five schedules' edges full, now that movers fit on lower layers. The test of renewed terms needs its second stream to bring a migration about, and the raised priority after a lost sender avoids a true refusal.
