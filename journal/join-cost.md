@@ -315,6 +315,7 @@ Commit `4d5c6d7`'s state machine is therefore back as `rtc/handshake`, for viewe
 - It takes only what RFC 8827 prescribes: ECDHE on P-256, with ECDSA and AES-128-GCM. A viewer with none of that was served before, and is now refused with an alert. We know of none.
 - It writes its secrets as Pion's `dtls.State` reads them, so backups of any release take them as before.
 - One goroutine reads the same pipe as Pion did. So turns, repeats, the held last flight and the goodbye are the code that they were.
+- Two faults were found in the first hour, by models that had not written it. It answered every repeated hello with its whole flight, which amplified 32 times. And a goodbye could be lost, because its reader started before the alert was in the pipe: Pion's reader waits, and ours does not.
 - Its tests change every byte of every message, leave out each proof, and compare keys with Pion's for five kinds of client key. Chromium, Firefox, GStreamer, Pion and libdatachannel connect. **Safari was not tried.** A model who did not write it has [read it](bugs/loosened-checks.md#the-review-of-the-changes-since-61bcaf98).
 
 ### What each change gains

@@ -60,7 +60,7 @@ Putting off the lab's collections did not help that: the median was 377 ms befor
 | Seen | Cause | Fix |
 |---|---|---|
 | In all six, at 24 to 28 s, one to five streams of the final's home edges | A stock viewer's second backup was a substitute | [Only stock sessions count](two-home-edges-fail.md) against a home's room |
-| In three, at 58 s, one viewer on an edge outside its group | It came as `edge-3` restarted. That edge's door had no census yet, or one from a part of the directory. The simulation shows this, and the runs' records only fit it | For its first 3 s a node borrows the census of a relay or origin. `tournament-new-door` failed nearly every seed before |
+| In three, at 58 s, one viewer on an edge outside its group | It came as `edge-3` restarted. That edge's door had no census yet, or one from a part of the directory. The simulation shows this, and the runs' records only fit it | For its first 3 s a node borrows the census of a relay or origin. `tournament-new-door` failed nearly every seed before, and now 1 of 200. That is seed 31, whose door had the census; it was not traced further |
 | The senders were over 120 ms late only in the second after the run's end, by 126 to 349 ms | They go on while the lab closes its audience | Their lag counts until the run's end |
 
 One of the two void runs had another cause: an audience lagged at 0.0 s, on a host that took 85 s from the guest.

@@ -249,17 +249,19 @@ func (d *DTLS) holdAlert(datagram []byte) {
 	if d.config.PeerClosed == nil {
 		return
 	}
-	if d.alerts == nil {
-		if d.alerts = newPipe(func([]byte) {}, nil); d.live == nil && d.state != nil {
-			go d.verifyAlerts(d.alerts)
-		}
+	first := d.alerts == nil
+	if first {
+		d.alerts = newPipe(func([]byte) {}, nil)
 	} else {
 		if d.later == nil {
 			d.later = newPipe(func([]byte) {}, nil)
 		}
 		d.later.receive(datagram)
 	}
-	d.alerts.receive(datagram)
+	// The alert goes in before its reader starts, since a lean handshake's does not wait for one.
+	if d.alerts.receive(datagram); first && d.live == nil && d.state != nil {
+		go d.verifyAlerts(d.alerts)
+	}
 }
 
 // verifyAlerts learns whether an alert is the peer's.
