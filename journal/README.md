@@ -149,6 +149,9 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Telling a saved file of revocations from one that is being copied](revocation-writers.md)
 - [Telling a planned end from a failure](planned-ends.md)
 - [Counting the audience](audience.md)
+- [The API, orders and usage](api.md)
+- [Explaining a complaint, and a zone's demand](explaining-a-complaint.md)
+- [Checking a fleet, and measuring a standby's trail](checking-a-fleet.md)
 - [Who sends a webhook](webhooks.md)
 - [Only one side of a split sends webhooks](one-side-sends-webhooks.md)
 - [Revoking through the admin API](fleet-revocations.md)

@@ -8,7 +8,7 @@ import (
 
 type checkCommand struct {
 	Viewers int           `placeholder:"N" help:"The audience for which the edges must have room, without the largest of them."`
-	Measure time.Duration `default:"20s" help:"How long to measure each standby that is another encoder, up to 1m. That finds a trail of up to a third as long. Give 0 to measure none."`
+	Measure time.Duration `default:"1m" help:"How long to try at most to measure each standby that is another encoder, up to 1m. That finds a trail of up to a third as long. Give 0 to measure none."`
 	adminFlags
 	outputFlags
 }

@@ -24,6 +24,7 @@ const sizesCall rpc.Method[media.StreamID, map[int][]check.Frame] = "frame-sizes
 const (
 	// mostMeasured is how many streams one check measures.
 	mostMeasured = 64
+	lookEvery    = 20 * time.Second
 	// promptReading is the longest round trip whose halves differ too little to matter.
 	promptReading = 300 * time.Millisecond
 )
@@ -44,15 +45,24 @@ func (s *Service) Check(ctx context.Context, viewers int, measure time.Duration)
 	return check.Judge(view, viewers, slices.Concat(trails...)), ctx.Err()
 }
 
+// measureTrails stops as soon as it has found all of a stream's.
 func (s *Service) measureTrails(ctx context.Context, stream status.Stream, measure time.Duration) (trails []status.Trail) {
 	from := mono.Now()
 	s.readSizes(ctx, stream, from)
-	select {
-	case <-ctx.Done():
-		return nil
-	case <-time.After(measure):
+	for left := measure; left > 0; left -= lookEvery {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(min(left, lookEvery)):
+		}
+		if trails = trailsOf(stream, s.readSizes(ctx, stream, from)); !slices.ContainsFunc(trails, func(t status.Trail) bool { return t.LagMS == nil }) {
+			break
+		}
 	}
-	sizes := s.readSizes(ctx, stream, from)
+	return trails
+}
+
+func trailsOf(stream status.Stream, sizes map[string]map[int][]check.Frame) (trails []status.Trail) {
 	onAir := stream.Senders[slices.IndexFunc(stream.Senders, func(sender status.Sender) bool { return sender.State == signal.OnAir })]
 	for _, standby := range check.Measurable(stream) {
 		trail := status.Trail{Broadcast: stream.Broadcast, Stream: stream.Name, Priority: standby.Rank()}

@@ -29,7 +29,7 @@ type zoneList struct {
 
 type checkQuery struct {
 	Viewers int `query:"viewers" minimum:"0" doc:"The audience for which the edges must have room, without the largest of them."`
-	Measure int `query:"measure" minimum:"0" maximum:"60" doc:"The seconds for which to measure standbys' trails, of up to 64 streams. The answer waits for that."`
+	Measure int `query:"measure" minimum:"0" maximum:"60" doc:"The most seconds for which to measure standbys' trails, of up to 64 streams. The answer waits for that."`
 }
 
 func (a *api) addNodes() {

@@ -1,4 +1,4 @@
-// Package check judges whether a fleet is ready for an event, by its nodes' reports. It does no I/O. See journal/api.md.
+// Package check judges whether a fleet is ready for an event, by its nodes' reports. It does no I/O. See journal/checking-a-fleet.md.
 package check
 
 import (
@@ -184,7 +184,7 @@ func Measurable(stream status.Stream) []status.Sender {
 }
 
 const (
-	// trailError is what a measured trail may be out by. A takeover allows more than that beyond the stated one.
+	// trailError is what a measured trail is seldom out by. A takeover allows more than that beyond the stated one.
 	trailError = 200 * time.Millisecond
 	// trailDrift is left for buffers that settle differently at the next start.
 	trailDrift = 300 * time.Millisecond
@@ -195,7 +195,7 @@ const (
 func (j *judge) trail(name string, onAir, standby status.Sender) {
 	i := slices.IndexFunc(j.verdict.Trails, func(t status.Trail) bool { return t.Broadcast+"/"+t.Stream == name && t.Priority == standby.Rank() })
 	if i < 0 || j.verdict.Trails[i].LagMS == nil {
-		j.warn(name, "a standby's trail was not measured", "Unless it shows another scene, check again while the picture moves, and for at least three times the trail (--measure).")
+		j.warn(name, "a standby's trail was not measured", "Unless it shows another scene, check again while the picture moves, or measure it by eye (docs/publish/standby.md).")
 		if onAir.TrailUnstated && onAir.Priority != nil {
 			j.warn(name, "the sender on air states no trail, so it cannot take the stream back from another encoder", "Give it trail= too.")
 		}

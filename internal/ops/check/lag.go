@@ -15,7 +15,10 @@ type Frame struct {
 const (
 	// step is about a frame at the highest usual rates.
 	step         = 20 * time.Millisecond
-	shortestSpan = 4 * time.Second
+	// usualSpan is the time for which leastAgreement holds. Chance agreement falls with the root of the time.
+	shortestSpan, usualSpan = 4 * time.Second, 20 * time.Second
+	// stillBytes is more than most frames of a still picture take. Their sizes follow only the encoder's own keyframes.
+	stillBytes = 100
 	// A lag counts only if the sizes have leastAgreement there, and leastLead times as much as at any lag over peakWidth away.
 	// Whatever repeats, such as the dip after each keyframe, agrees equally well at several lags, and so fails that.
 	leastAgreement, leastLead, peakWidth = 0.45, 1.6, 400 * time.Millisecond
@@ -30,7 +33,7 @@ var bands = []band{{3, 25}, {1, 10}}
 // Lag returns how much later one encoder's frames come than another's of the same source, which is negative if they come sooner.
 // It looks within a third of the time that both cover. It reports false if their sizes do not show one lag clearly, as for other scenes or a still one.
 func Lag(first, second []Frame) (lag time.Duration, found bool) {
-	if len(first) == 0 || len(second) == 0 {
+	if !moves(first) || !moves(second) {
 		return 0, false
 	}
 	from, to := max(first[0].At, second[0].At), min(first[len(first)-1].At, second[len(second)-1].At)
@@ -47,6 +50,10 @@ func Lag(first, second []Frame) (lag time.Duration, found bool) {
 	return lag, found
 }
 
+func moves(frames []Frame) bool {
+	return 2*len(slices.DeleteFunc(slices.Clone(frames), func(f Frame) bool { return f.Bytes < stillBytes })) > len(frames)
+}
+
 func bestLag(first, second []float64) (_ time.Duration, found bool) {
 	most := len(first) / 3
 	agreements := make([]float64, 2*most+1)
@@ -59,7 +66,7 @@ func bestLag(first, second []float64) (_ time.Duration, found bool) {
 			return 0, false
 		}
 	}
-	return time.Duration(best-most) * step, agreements[best] >= leastAgreement
+	return time.Duration(best-most) * step, agreements[best] >= leastAgreement*math.Sqrt(float64(usualSpan/step)/float64(len(first)))
 }
 
 // changes returns the band's part of the logarithm of the latest frame's size, for each step.
