@@ -20,7 +20,7 @@ The first set had three moving scenes, a test pattern and two still ones. The se
 | Step, on 20 s | Moving scenes of the first set: found, wrong, of 240 | Other scenes: false lags of 3,000 | Moving scenes of the second: found, wrong, of 240 |
 |---|---|---|---|
 | One band, agreement 0.35 and a lead of 1.5 | 162, 1 | 34 | |
-| Both halves of the time must agree, by 0.45 and 1.6 | 142, 0 | 3 | 87, 2 |
+| Both halves of the time must agree, by 0.45 and 1.6 | 142, 0 | 3 | 89, 2 |
 | Two clipped bands in place of the halves, the faster by 0.3 | 160, 0 | 1 | 126, 2 |
 | Both by 0.45, after a model of 1,000 scenes had 7 false lags at 0.38 | 156, 0 | 1 | 118, 2 |
 

@@ -179,6 +179,8 @@ func TestTheExampleBackEndSellsRunsAndExplainsAnEventWhileAnEdgeAnOriginAndTheSt
 	kill(t, fleet.Node("edge-1"))
 	ann.plays(t)
 	stopStore()
+	testkit.Eventually(t, patience, "the packager misses its store", func() bool { return metric("spillway_recording_failing", fleet.Node("packager-1")) == 1 })
+	answer[status.Recording](t, "POST /events/cup/start", "") // an order needs no store, and is safe to repeat
 	kill(t, fleet.Node("origin-2"))
 	onAirAt("origin-1", 1)
 	ann.plays(t)

@@ -86,7 +86,7 @@ func (s *Service) Record(ctx context.Context, broadcast string, record *bool) (s
 	order := orders.Order{Subject: orders.Subject{Broadcast: broadcast}, Withdrawn: record == nil, Record: record != nil && *record}
 	recorders := view.Recorders(broadcast, new(true))
 	if order.Record && len(recorders) == 0 {
-		return status.Recording{}, signal.Refuse(signal.Unavailable, "nothing was changed, because no packager with --record and a working disk has answered")
+		return status.Recording{}, signal.Refuse(signal.Unavailable, "nothing was changed, because no packager with --record has answered")
 	}
 	unreached, err := s.Orders.Give(ctx, order, recorders)
 	return status.Recording{Record: record, Recorders: view.Recorders(broadcast, record), Unreached: unreached}, err

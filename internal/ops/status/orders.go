@@ -38,14 +38,14 @@ func (f Fleet) CheckChoice(stream media.StreamID, priority int) error {
 	return nil
 }
 
-// Recorders names the packagers with a working disk that would record a broadcast under an order, which may be nil.
+// Recorders names the packagers that would record a broadcast under an order, which may be nil. One whose store is down counts, since its spool loses nothing.
 func (f Fleet) Recorders(broadcast string, record *bool) []string {
 	names := []string{}
 	for _, node := range f.Nodes {
 		if node.Ordered = nil; record != nil {
 			node.Ordered = map[string]bool{broadcast: *record}
 		}
-		if len(node.Records) > 0 && !node.RecordingFails && node.records(broadcast) {
+		if len(node.Records) > 0 && node.records(broadcast) {
 			names = append(names, node.Name)
 		}
 	}
