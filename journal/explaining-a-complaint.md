@@ -17,6 +17,9 @@ The next edge has the totals and the time of the migration, and the player repor
 
 A freeze is blamed on the link or the edge if that was limiting the layer, and on loss from 1%. Otherwise it has no cause. The first version had nothing for a sender's pause, which the edge does not count as a freeze, so a player's report of one stood unexplained. It is now an event.
 
+The benchmark's joins a second per core, in three alternating runs on an AMD EPYC, were 549, 721 and 636 before, and 617, 588 and 804 after. By HTTPS they were 372, 406 and 401, and then 378, 341 and 366.
+So a change of under about 10% would not show. The lower HTTPS figures are unexplained, since nothing here knows of TLS.
+
 ## Reports
 
 A player that plays well sends nothing, since playing pages must ask the doors nothing. A fault freezes a whole crowd, so a player waits 10 to 70 s, and doors and edges each take 50 reports a second.
