@@ -14,7 +14,7 @@ type Frame struct {
 
 const (
 	// step is about a frame at the highest usual rates.
-	step         = 20 * time.Millisecond
+	step = 20 * time.Millisecond
 	// usualSpan is the time for which leastAgreement holds. Chance agreement falls with the root of the time.
 	shortestSpan, usualSpan = 4 * time.Second, 20 * time.Second
 	// stillBytes is more than most frames of a still picture take. Their sizes follow only the encoder's own keyframes.
