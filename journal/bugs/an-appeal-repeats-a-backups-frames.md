@@ -15,10 +15,11 @@ Found by: `scale/zone` with 500,000 viewers, in which about 35 stock players dec
 **Fix.** Time since the term's end no longer counts. The owner appeals only 1 s after it has seen [the flag](../cut-off-zones.md) up. A backup whose nomination is answered within 0.7 s of asking for the flag, and finding it down, therefore has the viewer's reports before any appeal can arrive.
 Both times are measured on one edge each, and a queue only makes them safer. Any other backup waits for a report without an appeal in it, for up to 8 s.
 
-`congested-zone-appeals` repeated frames in at least 4 of 16 seeds before, and in none after.
+`congested-zone-appeals` repeated frames in at least 4 of 16 seeds before, and in none of 122 after.
 
 **What is left.**
 
 - An appeal can begin while a nomination is in a queue of over a second. The backup then has the viewer's reports, and the appeal in them keeps it on probation. The session ends, at once or after 8,192 packets.
   The owner could tell the backup that it has given up, once calls get through. That was not built. `TestKnownIssues/an-appeal-crosses-a-nomination` is expected to fail.
+- A stock player has no picture after the congestion in 6 of 109 seeds of `congested-unevenly`, and in 1 of 37 of `congested-fleet`. The first were not traced, and the second failed before this fix too.
 - The bound of 8 s is for a viewer that reports on nothing after a long silence. A repeat would need that, an owner that won and has not resumed by then, and a flag that the backup could not use.
