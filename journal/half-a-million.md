@@ -83,3 +83,5 @@ The violations were P1 379, P2 2, P4 65, P5 1,382, P6 345 and P7 27.
 | 1,351 of the P5 violations were all the stock players of two edges, which [the lab had failed to pause](bugs/slowed-node-escapes-a-pause.md) | The lab is fixed. It also shows [a known defect](bugs/backup-and-arbiter-fail-together.md) at its worst: an edge that outlives the rest of its zone loses its stock players |
 | Two seconds after the zone woke, 13 edges of the others were degraded at once, and handed over 40,000 viewers. Witnesses who then crossed a tunnel lost packets | Every edge had asked the returned ones to stand by for half of its sessions at once, and its viewers froze for about 0.5 s twice. That this was the cause is inferred. Such recalls are now paced, at 250 a second |
 | Five edges were degraded as they took the lost zone's viewers | Not traced. Some edges were being slowed on purpose |
+
+**The next question** is whether the same run passes with those fixes.
