@@ -81,7 +81,19 @@ The violations were P1 379, P2 2, P4 65, P5 1,382, P6 345 and P7 27.
 | Finding | Outcome |
 |---|---|
 | 1,351 of the P5 violations were all the stock players of two edges, which [the lab had failed to pause](bugs/slowed-node-escapes-a-pause.md) | The lab is fixed. It also shows [a known defect](bugs/backup-and-arbiter-fail-together.md) at its worst: an edge that outlives the rest of its zone loses its stock players |
-| Two seconds after the zone woke, 13 edges of the others were degraded at once, and handed over 40,000 viewers. Witnesses who then crossed a tunnel lost packets | Every edge had asked the returned ones to stand by for half of its sessions at once, and its viewers froze for about 0.5 s twice. That this was the cause is inferred. Such recalls are now paced, at 250 a second |
+| Two seconds after the zone woke, 13 edges of the others were degraded at once, and handed over 40,000 viewers. Witnesses who then crossed a tunnel lost packets | [Open](bugs/waking-zone-freezes-the-others.md) |
 | Five edges were degraded as they took the lost zone's viewers | Not traced. Some edges were being slowed on purpose |
 
-**The next question** is whether the same run passes with those fixes.
+**The next question** was whether the same run passes with the lab's fix, and with the recalls of the returned edges paced.
+
+### The fourth run of `zone`
+
+It ran 88b2b4cf, and cost 189 core-hours. The hosts were busier: `fit` left out 41 of 255 guests, which had lost 5.1 to 29.8%. That left 208 edges, with 2,400 viewers each.
+**It was void, and worse.** At least twenty shards lagged, one by 5.5 s, and that one gave up. 75.10% were clean, and the gap at the loss was 4.3 s at p99.
+The violations were P1 4,792, P2 155, P4 3,906, P5 3,935, P6 43,327 and P7 221. Every flaw on record was on a witness's wire, and none at a decoder. It did not collapse.
+27 edges were degraded two seconds after the zone woke, so the pacing had not helped, and we took it out again.
+
+## What these runs do not show
+
+A model who did not write the scenario checked it. No witness sits in the lost zone, so those migrations are judged at the decoder and by their SRTP indexes, but not on the wire. The edges' seats are 28% full.
+A record holds neither the zones' delays nor `--awake`. `scale/event` was not run at full size: one of its pilot's four hosts was already too busy.

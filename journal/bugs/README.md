@@ -38,6 +38,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [Three freezes that the known issues listed without a record](unrecorded-freezes.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
+- [A zone that wakes freezes the other zones' viewers](waking-zone-freezes-the-others.md)
 
 ## Partly fixed
 

@@ -147,10 +147,6 @@ const (
 	IntroduceWithin = MaxRoundTrip + 20*time.Millisecond
 	// FirstCallWithin adds the three round trips that opening a connection takes.
 	FirstCallWithin = IntroduceWithin + 3*MaxRoundTrip
-	// RecallGap is the mean time between an edge's recalls of places in other zones.
-	RecallGap = 4 * time.Millisecond
-	// RecallBurst is how far ahead of that pace it may be.
-	RecallBurst = 100 * RecallGap
 	// ReturnWithin is how long an edge that has left is expected back.
 	ReturnWithin = time.Minute
 	// PostponedBy outlasts the rush of a failover. The sessions are then spread over as long again.

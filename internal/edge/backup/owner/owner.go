@@ -40,8 +40,6 @@ type Owner struct {
 	sweepAt    mono.Time // when to look over all the sessions' backups
 	handedOver atomic.Int64
 	hurried    atomic.Bool
-
-	recalledUntil mono.Time // when the recalls abroad so far would end, if they were evenly spaced
 }
 
 // New returns an Owner without sessions. It must be told of each of the peers with Add.

@@ -37,21 +37,10 @@ func (o *Owner) restore(now mono.Time, owned *session) {
 		if viewer := owned.viewer.Load(); viewer != nil && (!message.LeadTo(paths, *viewer) || tries.pause > 0) && l.mayFollowTo(i) {
 			paths = append(message.LikelyPaths(*viewer, p.Candidates), paths...)
 		}
-		if paths != nil && (!p.Abroad || l.Places[i].Paths == nil || o.mayRecallAbroad(now)) {
+		if paths != nil {
 			p.introduce(&introduction{Introduction: message.Introduction{Description: owned.description, Paths: paths, Selected: i == l.Selected && (i > l.Owner || owned.unseated)}, session: owned, place: i})
 		}
 	}
-}
-
-// mayRecallAbroad paces the recalls of places in other zones that have stood by before. When a zone returns, every edge has some for half of its sessions,
-// and all at once they would hold up the renewals of the pacts that they open. If it reports false, a sweep soon follows.
-func (o *Owner) mayRecallAbroad(now mono.Time) bool {
-	if o.recalledUntil.Sub(now) >= budget.RecallBurst {
-		o.sweepAt = min(o.sweepAt, now.Add(budget.RecallBurst/2))
-		return false
-	}
-	o.recalledUntil = max(o.recalledUntil, now).Add(budget.RecallGap)
-	return true
 }
 
 // begin notes that a standby has begun to look for the viewer.

@@ -1,0 +1,11 @@
+# Full links between the machines collapse a large fleet
+
+State: partly fixed
+
+Found by: the lab, in [`scale/zone` and `scale/breadth`](../half-a-million.md#how-they-collapsed)
+
+**How it showed.** Once the guests' tunnels were full, leases lapsed on edges that were well. Our clients took the silence for their edge's death and asked again, which kept the tunnels and the doors full. Neither fleet recovered before its run ended.
+
+**Fixed.** [Late calls end no stock player's session](late-calls-end-sessions.md), and [a lost packet costs no lease](../nudges.md). Two later runs of `zone` did not collapse, but they also had guests of 6 cores in place of 4.
+
+**What remains.** `breadth` has not run since. An edge that waits for its lease is still silent, so all of its clients ask again at once. There is no expected failure for that.
