@@ -5,31 +5,30 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Open
 
 - [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
+- [A few viewers of a full edge freeze when its backup returns](a-returning-backup-costs-a-full-edge-frames.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
 - [A conversion that was made smaller stays so](conversion-stays-small.md)
 - [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
+- [Evening out goes wrong beside an edge whose calls are cut](evening-out-beside-a-cut-edge.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
-- [A halved link with a short queue freezes a stream that has temporal layers](halved-link-with-a-short-queue.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [Video that comes after its audio lengthens a takeover between a gateway's sessions](late-video-lengthens-a-twins-takeover.md)
+- [A recording names segments that a lifecycle rule has deleted](lifecycle-rule-leaves-journals.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [An edge with a poor link is left late](narrowed-edge-is-left-late.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
-- [Overload on a starved machine broke P1 at a witness](overload-on-a-starved-machine.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock Pion viewer can take over 3 s to start on a link that loses much](pion-starts-late-on-a-lossy-link.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
-- [Viewers behind one provider's congested link keep freezing](shared-bottleneck-never-settles.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
-- [An audience of under 50 overfills a path that is not stated](small-audience-overfills-its-path.md)
 - [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
@@ -43,6 +42,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Partly fixed
 
 - [A zone that is cut off loses its pacts with the others](a-cut-off-zone-loses-its-pacts.md)
+- [An edge that had won an appeal repeated its backup's frames](an-appeal-repeats-a-backups-frames.md)
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
 - [A sender that waited to go on air kept movers from their keyframe](bidder-keeps-movers-waiting.md)
@@ -60,7 +60,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A feed that has stood still loses audio, and fails over slowly](feed-stays-late-after-a-pause.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
+- [Full links between the machines collapse a large fleet](full-links-collapse-a-fleet.md)
 - [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
+- [A halved link with a short queue freezes a stream that has temporal layers](halved-link-with-a-short-queue.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
 - [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [An edge that serves a stock client in the interim repairs nothing](interim-edge-gets-no-feedback.md)
@@ -70,7 +72,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Two encoders whose video came after their audio repeated frames across a cut](late-video-repeats-across-a-cut.md)
 - [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
-- [The edges' health made every load hint longer](load-hints-grew.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [A viewer is moved again before its slow side stream has resumed](moved-again-before-a-slow-keyframe.md)
@@ -89,12 +90,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [On a poor link, a picture stands or runs late](poor-links.md)
 - [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
 - [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
-- [An origin that restarted in a split took its side for most of the fleet](restarted-origin-counts-its-own-side.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [A fleet with 2,000 streams did not recover from saturated cores](saturated-tournament-does-not-recover.md)
 - [Some peers fill the send buffer that all share](send-buffer.md)
 - [A crowd of senders stalled the other origins](senders-crowd-stalls-origins.md)
 - [On a path shaped by a token bucket, a full edge never settled](shaped-path-never-settles.md)
+- [Viewers behind one provider's congested link kept freezing](shared-bottleneck-never-settles.md)
 - [A path that narrows behind a short queue sheds viewers who fit](short-queue-sheds-viewers-who-fit.md)
 - [A viewer is slow to rise to a layer that just fits its link](slow-rise-to-a-snug-layer.md)
 - [`links/snug` fails in some runs](snug-link.md)
@@ -122,8 +123,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
+- [Some of a lost zone's viewers miss the standby sender's first keyframe](a-lost-zone-misses-the-first-keyframe.md)
 - [A rush at an empty edge sets its pace to zero, and a shard spins](a-pace-of-zero-spins-a-shard.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
+- [A surge that was over kept a sixth of a stated link idle](a-past-surge-keeps-a-stated-link-idle.md)
 - [A sender's pause empties the live playlist of AAC](a-pause-empties-the-aac-playlist.md)
 - [A viewer whose video is paused could never end a probation](a-paused-viewer-never-ends-a-probation.md)
 - [An edge that has all streams again hands its viewers to a backup that lacks one](a-plan-outlives-its-lack.md)
@@ -146,6 +149,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
 - [A stream with AV1 alone fails beside edges of 0.7.1](av1-beside-older-edges.md)
 - [A session goes to a backup that lacks one of its streams](backup-lacks-a-stream.md)
+- [A backup played past a drain's cursor, and the next edge repeated those frames](backup-plays-past-a-drain.md)
 - [Backups kept a viewer's old address](backups-keep-an-old-address.md)
 - [A session loses its backups for good](backups-lost-for-good.md)
 - [One bad keyframe ends a recording](bad-keyframe-ends-a-recording.md)
@@ -162,6 +166,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stream with no picture became the main one at every new session](blank-main-picture.md)
 - [After two blocked viewers, an edge granted a crowd more sessions than it had seats](blocked-viewers-mislead-doors.md)
 - [A sender came and went unreported while an origin was silent](brief-sender-has-no-webhook.md)
+- [A bucket's URL with one slash records to a local folder](bucket-with-one-slash.md)
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
 - [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
@@ -197,6 +202,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A frame that its sender cut short went out as whole](cut-frame.md)
 - [A packager without a feed ends a live event's replay](cut-off-packager-ends-a-replay.md)
 - [An origin sends a false end for another that it cannot call](cut-origin-ends-anothers-stream.md)
+- [A door never replaces a damaged certificate](damaged-certificate-is-never-replaced.md)
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
 - [A dead idle origin delayed the webhook of an end](dead-idle-origin-delayed-an-end.md)
@@ -259,6 +265,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - ["Your connection is too slow" flashed when a sender came back](false-too-thin.md)
 - [Far arbiters stop a healthy edge, and slow migrations](far-arbiters.md)
 - [A front door far from the tree never became ready](far-door-is-unfed.md)
+- [A viewer who goes home can miss a few frames](far-move-skips-frames.md)
 - [A distant newcomer whose edge failed in the handshake waited 3.5 s](far-newcomer-loses-its-edge.md)
 - [A draining origin's door gave up on a far origin that had granted the offer](far-origin-granted-too-late.md)
 - [One far relay made every takeover late](far-relay-delays-takeover.md)
@@ -311,6 +318,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
+- [A hidden player did not hear of a stream's end after a failover](hidden-player-misses-the-end.md)
 - [Players are sent to a balancer that has no HLS](hls-is-listed-at-the-balancer.md)
 - [A stock HLS player never starts, for one stream in about fifteen](hls-loses-its-first-group-to-rounding.md)
 - [An export lists holes that it does not have, and begins one too late](holes-that-a-copy-has-filled.md)
@@ -340,6 +348,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [In a rush of joins, a few viewers had neither a picture nor a reason in 3 s](late-answers-in-a-rush.md)
 - [A late copy of a call voids a backup](late-call-voids-a-backup.md)
 - [A caller that fell behind stayed behind](late-caller.md)
+- [Late calls between nodes ended the sessions of stock players](late-calls-end-sessions.md)
 - [A change that was held up undoes a newer, confirmed one](late-change-undoes-a-newer-one.md)
 - [A late layer held its viewers on the lowest](late-layer.md)
 - [A take's last pictures lengthen a silence that the replay has listed](late-pictures-lengthen-a-listed-silence.md)
@@ -356,8 +365,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Viewers left a zone that had room, or were sent back to one that had none](leaving-a-zone.md)
 - [The judge passed false refusals, and ignored a witness's wire after a cut](lenient-judge.md)
 - [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
+- [A lifecycle rule makes all of a long stream's recording unusable](lifecycle-rule-takes-the-init.md)
 - [Only one origin told a sender of its limit](limit-at-another-origin.md)
 - [Good viewers were refused for the failures of others](limit-by-address.md)
+- [A session could add streams for ever](lines-outlast-the-token.md)
 - [A test's node lost the link port that it had been given](link-port-taken-in-tests.md)
 - [An edge that had not caught up ignored a revocation](list-ignored-until-caught-up.md)
 - [A list that was written again and again never took full effect](list-never-settles.md)
@@ -366,6 +377,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A listener stays at an interim edge](listener-stays-in-the-interim.md)
 - [An edge that lacked a stream answered for the whole fleet](lists-ignored-doubt.md)
 - [A live stream was unlisted while an edge had no frame of it](lists-lacked-streams-between-frames.md)
+- [The edges' health made every load hint longer](load-hints-grew.md)
 - [A viewer who came back at its turn was told "queued" again, with nobody ahead](lone-viewer-is-queued-again.md)
 - [A nearly empty edge that stopped hearing its viewers kept them for 7 s](lone-viewer-on-a-deaf-edge.md)
 - [A long break within a group of pictures](long-break-within-a-group.md)
@@ -463,6 +475,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)
 - [An outage of all origins was reported as a takeover](outage-of-all-origins-has-no-end.md)
 - [An outage was taken for the end of a picture](outage-taken-for-end-of-picture.md)
+- [Overload on a starved machine broke P1 at a witness](overload-on-a-starved-machine.md)
 - [A sender whose packets overtook each other was asked for a fifth of them again](overtaken-packets.md)
 - [A newcomer's own outage had its handshake aborted](own-outage-aborts-a-handshake.md)
 - [An outage of a lone viewer's link uses up its session's places](own-outage-uses-up-places.md)
@@ -517,16 +530,19 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
 - [A restarted relay was ready before it had its children's streams](relay-ready-before-its-streams.md)
 - [The renditions of a replay or an export begin and stop apart](renditions-of-a-replay-begin-apart.md)
+- [A site's token could not be renewed at an edge without a door](renewal-at-an-edge-without-keys.md)
 - [A sender that had renewed was shown with its old holder](renewed-sender-old-holder.md)
 - [Revoking a renewed token did not stop the player](renewed-token-not-revoked.md)
 - [A renewed token cost the player its grace, or its main picture](renewed-token.md)
 - [A packet lost during a burst of the bitrate was not repaired](repair-refused-at-stated-rate.md)
 - [Requests for repairs swamped the sender's uplink](repair-storm.md)
 - [A frame that had been given up was repaired 2 s late](repair-two-seconds-late.md)
+- [An edge answered every repeat of a viewer's hello](repeated-hellos-were-amplified.md)
 - [A repeated ICE restart got no credentials](repeated-ice-restart.md)
 - [A repeated post reached viewers twice](repeated-post-came-twice.md)
 - [A post that was repeated with its key during a cut came twice](repeated-post-numbered-twice.md)
 - [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
+- [A conversion's next ffmpeg waited for a keyframe](replaced-ffmpeg-waited-for-a-keyframe.md)
 - [A replaced session that migrates is never ended](replaced-session-outlives-a-migration.md)
 - [A growing replay changes its gaps when the sound returns before the video](replay-lists-gaps-for-an-open-segment.md)
 - [The player opens no replay without an edge and an origin](replay-needs-a-fed-edge.md)
@@ -541,6 +557,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A second encoder beyond a split passed for a restart](restart-beyond-a-split.md)
 - [A quick restart of a packager loses frames that it has](restart-drops-the-overlapping-segment.md)
 - [A restart after a rotation stops a public fleet's live HLS players](restart-forgets-retired-keys.md)
+- [An origin that restarted in a split took its side for most of the fleet](restarted-origin-counts-its-own-side.md)
 - [A restarted origin did not know the keys of earlier posts](restarted-origin-forgets-post-keys.md)
 - [A replaced sender came back through a restarted origin](restarted-origin-lacks-the-cutoff.md)
 - [A restarted packager ends the replay of an event that goes on](restarted-packager-ends-a-replay.md)
@@ -605,7 +622,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [With `apart`, a standby with rare keyframes kept its primary off the last origin](slow-standby-keeps-primary-off.md)
 - [A browser's own player waited 4 s for a slow stream's index](slow-stream-held-its-index-back.md)
 - [The bound on a sender's path could only fall](slow-uplink-is-forgotten.md)
+- [The lab woke a slowed node that it had just paused](slowed-node-escapes-a-pause.md)
 - [A path that had become seconds slower was taken for live after half a minute](slower-path-forgotten.md)
+- [An audience of under 50 overfills a path that is not stated](small-audience-overfills-its-path.md)
 - [A small jump of both tracks left audio and video out of step](small-jump-parts-the-tracks.md)
 - [A Go viewer dropped sound alone after a restart with a slow clock](sound-after-slow-restart.md)
 - [Two drains in a row cost a stream with sound a whole group](sound-passes-the-picture.md)
@@ -661,6 +680,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two pages that passed on one remote track were taken for the same sender](track-id-is-no-proof.md)
 - [A gateway's own two sessions skipped a trail](trail-between-twins.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
+- [A turned camera froze](turned-camera-freezes.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)
 - [Two drains close together stopped the picture](two-drains-stop-the-picture.md)
@@ -699,6 +719,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A webhook was sent before it was stored](webhook-sent-before-it-was-stored.md)
 - [Origins forgot an ended stream after an hour, and sent wrong webhooks](webhooks-forget-after-an-hour.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
+- [Wide pixels were shown squeezed](wide-pixels-are-squeezed.md)
 - [`WriteVideo` blocked on a narrow interface](write-blocks.md)
 - [A node was taken for the one that had its address before](wrong-node-at-an-address.md)
 - [A publish page put the wrong sender on air](wrong-sender-on-air.md)
