@@ -155,3 +155,26 @@ Not built: serving first the viewers who were asked for the shortest playout del
 
 **Memory** stays at 87 kB a viewer, by one run. About 42 kB are live: histories 7.5, the link's ledger 5.3, keys 6.3, streams and the session 7.5, and for 15 s an idle connection at the door.
 The rest is the collector's headroom of a half, and stacks. Reaching 64 kB needs a headroom of a quarter and 8 kB less state. We did not double the collections for that.
+
+### The headline's runs
+
+`tidewater` ran on guests with 32 Zen 3 cores. The runs of each row alternated on one guest, but not every run of ours had a partner. Each entry is the clean share in %, and the p99s of delay and of the surge's first frame in ms.
+A star marks a run in which the host kept the guest's cores waiting for over 15 s in all. The second and third guests' builds had a trace of ticks, and the variants of the table above on some edges.
+
+| Viewers a core | 1483a7da | Ours |
+|---|---|---|
+| 600; 750; 900, before this work | 100, 62, 413; 100, 105, 453; 96, 185, 466 | 100, 79, 625; 89, 209, 687; 69, 295, 463 |
+| 800 | 71, 223, 12,798\*; 100, 107, 449\* | 87, 187, 3,006\*; 99.98, 122, 584\*; **100, 84, 401**; 100, 91, 600 |
+| 850 | **100, 82, 414**; **100, 91, 417** | **99.98, 81, 419**; 100, 111, 514; 96, 255, 650; 90, 243, 657 |
+| 850, 7dae8029 | 100, 114, 410 | 100, 117, 477; 100, 147, 541; 100, 115, 416 |
+| 800, 987d10e6 | 15, 347, 9,164\*; 20, 307, 29,405\*; **100, 83, 421** | 11, 471, 33,686\*; 28, 327, 31,151\*; 90, 287, 464 |
+
+Bold runs passed, and so did the release's at 600. **No size passed three times of three, and the headline has not risen.** The last guest's first three runs broke P4, and two of them P6.
+
+Without the starred runs and the first row, the release passed 3 of 4 and ours 2 of 10. That is more than 5% of cost explains. In some of our failures the host was slow from the start, by the edges' time before the surge and by the cipher's benchmark.
+But it never struck the release so, in fewer runs. A further regression is not ruled out, and the next step is ten pairs at 750 on a quiet host.
+
+The surge's first frame is always near its limit. At 850, 17 viewers may take over 500 ms. Six to nine were answered by the edge in its last 0.2 s, and up to six lost packets of their handshake on a thin link.
+So a few slow answers in the half second after the takeover fail the run, and ours had those more often.
+
+In our run with 96% clean, one of the four survivors had no viewers at the end, and the others had 1,400 each. Its log was not kept. We take it to have been left as degraded, and no later run showed that or a crash.
