@@ -178,3 +178,19 @@ The surge's first frame is always near its limit. At 850, 17 viewers may take ov
 So a few slow answers in the half second after the takeover fail the run, and ours had those more often.
 
 In our run with 96% clean, one of the four survivors had no viewers at the end, and the others had 1,400 each. Its log was not kept. We take it to have been left as degraded, and no later run showed that or a crash.
+
+### Seven pairs at 750
+
+1e3d747d and 1483a7da then alternated on one quiet guest of Zen 3, with 3,750 viewers and the seeds 701 to 707. The entries are as above, with the viewers for each edge core used at the end.
+
+| 1483a7da | 1e3d747d |
+|---|---|
+| **100, 77, 419**; 1,274 | **100, 75, 402**; 1,318 |
+| **100, 70, 416**; 1,439 | **100, 73, 432**; 1,282 |
+| 91, 247, 528; 1,191 | 71, 331, 613; 1,034 |
+| **100, 74, 432**; 1,390 | **100, 75, 410**; 1,359 |
+| **100, 69, 402**; 1,465 | **99.97, 73, 398**; 1,290 |
+| **100, 73, 406**; 1,485 | **100, 70, 398**; 1,400 |
+| **100, 69, 399**; 1,487 | **100, 73, 399**; 1,315 |
+
+Both hold 750 in six runs of seven, and no promise broke. The medians of the cost are 9% apart. That lies within the release's own range, but ours cost more in six pairs of the seven.
