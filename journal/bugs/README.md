@@ -12,6 +12,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
 - [Evening out goes wrong beside an edge whose calls are cut](evening-out-beside-a-cut-edge.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
+- [Doors give false reasons when an edge dies among edges whose cores are full](false-reasons-at-full-cores.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
@@ -319,6 +320,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
 - [A hidden player did not hear of a stream's end after a failover](hidden-player-misses-the-end.md)
+- [An edge's history kept every offer that never connected](history-keeps-unconnected-offers.md)
 - [Players are sent to a balancer that has no HLS](hls-is-listed-at-the-balancer.md)
 - [A stock HLS player never starts, for one stream in about fifteen](hls-loses-its-first-group-to-rounding.md)
 - [An export lists holes that it does not have, and begins one too late](holes-that-a-copy-has-filled.md)

@@ -64,7 +64,7 @@ func (p *pastStays) forget() {
 func (v *Visit) stay(session Session) Stay {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	stay := Stay{Session: session, Events: slices.Clone(v.diary.events), Dropped: v.diary.dropped}
+	stay := Stay{Session: session, Events: append(make([]Event, 0, len(v.diary.events)+1), v.diary.events...), Dropped: v.diary.dropped}
 	if session.End != "" && session.End != Migrated {
 		stay.Events = append(stay.Events, Event{At: session.Ended, Kind: Ended, Reason: string(session.End)})
 	}
@@ -86,7 +86,8 @@ func (r *Register) end(visit *Visit, final Detail) {
 	if session.End != Migrated && visit.counted && r.Ended != nil {
 		r.Ended(session)
 	}
-	if session.Holder != "" || session.Token != "" { // nobody could ask for any other
+	// Nobody could ask for a stay without a holder. Offers that never connect are cheap to make, and must not push real stays out.
+	if visit.counted && (session.Holder != "" || session.Token != "") {
 		r.past.add(&pastStay{Stay: visit.stay(session)})
 	}
 }
