@@ -37,12 +37,21 @@ test('a publish page whose token has expired outlives a false alarm, and takes a
   const studio = await openStudio(t, `${address}#token=${cluster.publishToken}`);
   await goLive(studio).click();
   await studio.getByText('Live on').waitFor();
-  await studio.goto(`${address}#token=${cluster.sign('--action=publish', '--ttl=1s')}`);
-  await sleep(2000);
+  const renew = async (/** @type {string} */ token) => {
+    const answer = studio.waitForResponse((response) => response.request().method() === 'PATCH' && response.request().headers().authorization === `Bearer ${token}`);
+    await studio.goto(`${address}#token=${token}`);
+    assert.ok((await answer).ok(), 'the new token was refused');
+  };
+  // A token ends on a whole second, so it has up to one less than it is signed for.
+  const brief = cluster.sign('--action=publish', '--ttl=6s');
+  const expiry = sleep(6000);
+  await renew(brief);
+  await expiry;
   program.type('cut: down');
   await studio.getByText('Reconnecting: the token has expired').waitFor();
   program.type('delay: 10ms');
   await studio.getByText('Live on').waitFor();
+  await renew(cluster.publishToken);
   await plays(await openPage(t, `${cluster.door}/watch/cup#token=${cluster.token}`), 'cam1');
 });
 
