@@ -53,7 +53,7 @@ var layers = []struct {
 	{client, `internal/client/retry internal/client/dial internal/client/publish internal/client/viewer client
 		internal/ingest/clock internal/ingest/picture internal/ingest/rtmp internal/ingest/srt internal/ingest`},
 	{judge, `lab/synth lab/record lab/check`},
-	{lab, `scenarios lab/internal/oneline lab/link lab/handshake lab/senders lab/audience lab/scenario lab/report lab/meeting lab/bench/card lab/shaper lab/run lab/bench/floor lab/bench`},
+	{lab, `scenarios lab/internal/oneline lab/link lab/handshake lab/senders lab/audience lab/scenario lab/phases lab/report lab/meeting lab/bench/card lab/shaper lab/run lab/bench/floor lab/bench`},
 	{program, `internal/base/testkit internal/media/codec/codectest internal/packager/hlstest internal/sim/simnet internal/sim/virtual internal/sim cmd/spillway cmd/spillway-lab e2e/browser/ladders`},
 }
 

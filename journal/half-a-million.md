@@ -97,3 +97,12 @@ The violations were P1 4,792, P2 155, P4 3,906, P5 3,935, P6 43,327 and P7 221. 
 
 A model who did not write the scenario checked it. No witness sits in the lost zone, so those migrations are judged at the decoder and by their SRTP indexes, but not on the wire. The edges' seats are 28% full.
 A record holds neither the zones' delays nor `--awake`. `scale/event` was not run at full size: one of its pilot's four hosts was already too busy.
+
+## The event at full size
+
+**The questions.** Does `scale/event` pass with 400,000 on this release? And where does its time go: how long does each phase take on half, 90% and all of the machines, and what do they do meanwhile?
+One machine holds 2% of that audience, and has no slowest machine.
+
+The machine time that is left pays for one run of about 200 core-hours, so `zone` and `breadth` are not run again. A pilot of six small guests checks the commands.
+The run has 256 guests: 2 for origins, 50 of 2 cores for relays, and 204 of 8 cores. `fit` leaves out what it leaves out, and nothing replaces those.
+If fewer than 180 of the large ones remain, the audience is 2,200 for each that does. The rule was fixed before the run.

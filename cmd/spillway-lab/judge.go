@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"spillway.example/spillway/lab/check"
+	"spillway.example/spillway/lab/phases"
 	"spillway.example/spillway/lab/record"
 	"spillway.example/spillway/lab/report"
 	"spillway.example/spillway/lab/run"
@@ -129,6 +130,7 @@ func (c *runCommand) runIsolated(ctx context.Context, self string) error {
 type checkCommand struct {
 	scenarioFlags
 	Records []string `arg:"" help:"The records of the senders, every shard and every machine, or that of a whole run."`
+	Phases  bool     `help:"Also print where the time went in each wave of arrivals and each fault of a run on many machines."`
 	reportFlag
 }
 
@@ -140,6 +142,9 @@ func (c *checkCommand) Run() error {
 	r, err := record.Load(c.Records...)
 	if err != nil {
 		return err
+	}
+	if c.Phases { // after the verdict, since judging completes the record's faults
+		defer func() { phases.Print(os.Stdout, phases.Of(s.Arrivals, r)) }()
 	}
 	return c.judge(s, r)
 }

@@ -46,7 +46,7 @@ func dropUnreadSilences(viewers []record.Viewer, faults []record.Fault) {
 		v := &viewers[i]
 		unread := func(silence record.Stall) bool {
 			return !slices.ContainsFunc(faults, func(f record.Fault) bool {
-				return (f.Effect == record.EdgeDead || f.Effect == record.EdgeDrain) && silence.Overlaps(aftermath(&f)) && struck(&f, v)
+				return (f.Effect == record.EdgeDead || f.Effect == record.EdgeDrain) && silence.Overlaps(aftermath(&f)) && Struck(&f, v)
 			})
 		}
 		for j := range v.Lines {

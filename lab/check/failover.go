@@ -122,7 +122,7 @@ func (t *trial) measureCoverage(r readings) {
 		death := &t.Faults[i]
 		total := t.allEdgesDie(death)
 		for j := range t.Viewers {
-			if v := &t.Viewers[j]; death.Effect == record.EdgeDead && (t.fleet.Migrates || v.NeverAsks) && struck(death, v) {
+			if v := &t.Viewers[j]; death.Effect == record.EdgeDead && (t.fleet.Migrates || v.NeverAsks) && Struck(death, v) {
 				is := t.covered(v, death)
 				needing += oneIf(is || (v.NeverAsks || !v.TCP && !total) && !t.wasAborted(v))
 				covered, uncovered = covered+oneIf(is), uncovered+oneIf(!is)

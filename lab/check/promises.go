@@ -225,7 +225,7 @@ func (t *trial) senderStopped(stream string, at record.Millis) bool {
 func (t *trial) edgeDeath(v *record.Viewer, gap record.Span) (death *record.Fault) {
 	for i := range t.Faults {
 		f := &t.Faults[i]
-		if f.Effect == record.EdgeDead && f.Widen(inFlight, inFlight).Overlaps(gap) && f.From < gap.To && struck(f, v) && !outlived(f, v, gap) {
+		if f.Effect == record.EdgeDead && f.Widen(inFlight, inFlight).Overlaps(gap) && f.From < gap.To && Struck(f, v) && !outlived(f, v, gap) {
 			death = f
 		}
 	}
@@ -258,9 +258,9 @@ func (t *trial) originDeath(gap record.Span) (death *record.Fault) {
 	return death
 }
 
-// struck reports whether a fault on edges hit the one that the viewer was on.
+// Struck reports whether a fault on edges hit the one that the viewer was on.
 // If the lab does not know which were hit, it takes the viewer's move for a sign.
-func struck(f *record.Fault, v *record.Viewer) bool {
+func Struck(f *record.Fault, v *record.Viewer) bool {
 	edge, admitted := edgeAt(v, f.From)
 	if !admitted || !v.Contains(f.From) {
 		return false

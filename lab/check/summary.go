@@ -196,7 +196,7 @@ func (t *trial) faultResult(f record.Fault) FaultResult {
 	onEdges := f.Effect == record.EdgeDead || f.Effect == record.EdgeDrain
 	for i := range t.Viewers {
 		v := &t.Viewers[i]
-		if !v.Contains(f.From) || (onEdges && (!struck(&f, v) || t.endedBefore(&f, v))) {
+		if !v.Contains(f.From) || (onEdges && (!Struck(&f, v) || t.endedBefore(&f, v))) {
 			continue
 		}
 		longest := longestGap(v, window)
@@ -224,7 +224,7 @@ func (t *trial) faultResult(f record.Fault) FaultResult {
 // endedBefore reports whether an earlier fault had ended the viewer's session for good, with its edge's process. Its gap counts only there.
 func (t *trial) endedBefore(f *record.Fault, v *record.Viewer) bool {
 	return slices.ContainsFunc(t.Faults, func(earlier record.Fault) bool {
-		return earlier.EndsProcess && earlier.Effect == record.EdgeDead && len(earlier.Nodes) > 0 && earlier.From < f.From && struck(&earlier, v) &&
+		return earlier.EndsProcess && earlier.Effect == record.EdgeDead && len(earlier.Nodes) > 0 && earlier.From < f.From && Struck(&earlier, v) &&
 			!slices.ContainsFunc(v.Sessions, func(s record.Session) bool { return s.Admitted > earlier.From && s.Admitted != record.Never })
 	})
 }

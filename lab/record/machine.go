@@ -17,6 +17,8 @@ type Machine struct {
 	EdgeBusy Series `json:"edge_busy,omitempty"`
 	Stolen   Series `json:"stolen,omitempty"` // the part of Busy in which a virtual machine's cores waited for the host
 	Memory   Series `json:"memory,omitempty"` // megabytes in use
+	Lab      Series `json:"lab,omitempty"`    // the part of Busy that the lab's own process took
+	Disk     Series `json:"disk,omitempty"`   // milliseconds for which cores were idle while a task waited for a disk
 
 	// These are counted at the interface that has the machine's address.
 	Sent     Series `json:"sent,omitempty"`     // bytes

@@ -127,6 +127,8 @@ type Node struct {
 	Shards int    `json:"shards,omitempty"` // if it had no cores to itself, and was given so many shards
 	CPU    Series `json:"cpu,omitempty"`    // milliseconds of user and kernel time
 	Memory Series `json:"memory,omitempty"` // resident bytes
+	Kernel Series `json:"kernel,omitempty"` // the part of CPU that was spent in the kernel
+	Queued Series `json:"queued,omitempty"` // milliseconds for which its threads were ready, and waited for a core
 	// Crashed says that it ended when no fault had told it to.
 	Crashed bool `json:"crashed,omitempty"`
 	// LinkDrops counts the packets that the lab's links from its parents lost.

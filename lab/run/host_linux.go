@@ -25,6 +25,23 @@ func usage(pid int) (cpu time.Duration, resident int64, err error) {
 	return time.Duration(stat.CPUTime() * float64(time.Second)), int64(stat.ResidentMemory()), err
 }
 
+// kernelAndQueue returns a process's kernel time so far, and how long its threads have waited for a core.
+func kernelAndQueue(pid int) (kernel, queued time.Duration, err error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, 0, err
+	}
+	stat, statErr := process.Stat()
+	threads, err := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		if times, err := thread.Schedstat(); err == nil { // or else the thread has just ended
+			queued += time.Duration(times.WaitingNanoseconds)
+		}
+	}
+	inKernel := procfs.ProcStat{STime: stat.STime}
+	return time.Duration(inKernel.CPUTime() * float64(time.Second)), queued, errors.Join(statErr, err)
+}
+
 // socketDrops counts the datagrams that overflowed this process's open IPv4 sockets.
 func socketDrops() (int64, error) {
 	system, err := procfs.NewDefaultFS()
@@ -98,12 +115,14 @@ func readCounters(device string) (counters, error) {
 	}
 	d := devices[device]
 	c := counters{
-		busy: map[int]time.Duration{}, stolen: map[int]time.Duration{}, sent: int64(d.TxBytes), received: int64(d.RxBytes),
+		busy: map[int]time.Duration{}, stolen: map[int]time.Duration{}, disk: map[int]time.Duration{},
+		sent: int64(d.TxBytes), received: int64(d.RxBytes),
 		packets: int64(d.TxPackets + d.RxPackets), dropped: int64(d.TxDropped + d.RxDropped),
 		backlogDropped: int64(devices["lo"].RxDropped),
 	}
 	for core, t := range stat.CPU {
 		c.busy[int(core)] = time.Duration((t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal) * float64(time.Second))
+		c.disk[int(core)] = time.Duration(t.Iowait * float64(time.Second))
 		c.stolen[int(core)] = time.Duration(t.Steal * float64(time.Second))
 	}
 	if total, free := memory.MemTotalBytes, memory.MemAvailableBytes; total != nil && free != nil {

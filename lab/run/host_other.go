@@ -12,6 +12,8 @@ var errNeedsLinux = errors.New("only Linux lets the lab pin and meter processes"
 
 func usage(int) (cpu time.Duration, resident int64, err error) { return 0, 0, errNeedsLinux }
 
+func kernelAndQueue(int) (kernel, queued time.Duration, err error) { return 0, 0, errNeedsLinux }
+
 func socketDrops() (int64, error) { return 0, errNeedsLinux }
 
 func allowedCores(int) ([]int, error) { return nil, errNeedsLinux }

@@ -22,7 +22,8 @@ const (
 
 // counters is a machine's use since it was started.
 type counters struct {
-	busy, stolen                     map[int]time.Duration // by core
+	busy, stolen, disk               map[int]time.Duration // by core
+	lab                              time.Duration
 	memoryUsed, memoryTotal          int64
 	sent, received, packets, dropped int64
 	backlogDropped                   int64 // on loopback, before any socket could count them
@@ -94,10 +95,13 @@ func (l *load) sample(now record.Millis) {
 		return
 	}
 	l.spinners.discount(next.busy)
+	next.lab = ownCPU()
 	if a, second := &l.account, now-record.Second; l.last.busy != nil {
 		a.Busy.Add(second, growth(l.last.busy, next.busy, l.cores))
 		a.EdgeBusy.Add(second, growth(l.last.busy, next.busy, l.edgeCores))
 		a.Stolen.Add(second, growth(l.last.stolen, next.stolen, l.cores))
+		a.Disk.Add(second, growth(l.last.disk, next.disk, l.cores))
+		a.Lab.Add(second, (next.lab - l.last.lab).Milliseconds())
 		a.Memory.Raise(second, next.memoryUsed/1e6)
 		a.Sent.Add(second, next.sent-l.last.sent)
 		a.Received.Add(second, next.received-l.last.received)
