@@ -14,3 +14,15 @@
 Holding the list to the journal found three rows without a file. They are in [unrecorded-freezes.md](bugs/unrecorded-freezes.md). Rows were matched to files by their words and then by reading, so a link may lead to a neighbouring bug.
 
 The runbook first went to `docs/run/`. It is back at the top, beside the known issues and the troubleshooting page, because scripts outside the repository take commands from it by that path.
+
+## The cut
+
+**Problem.** After the move, the users' manual still had 42,014 words by `wc -w`. Most limits stood three times: on their own page, in the promises' table of limits and in the known issues. Many pages went on to describe the mechanism, with its time constants.
+
+| Option | Verdict |
+|---|---|
+| Shorten the sentences, and keep every statement | No. Earlier attempts at that gave the riddles that readers complained of |
+| Move the detail to the reference | Only for what a reader looks up: formats, exact limits and measured figures. That is four new pages |
+| **Rewrite each page for its task, and drop what the code, the journal or another page already says** | Chosen. The Go client's options are in its `go doc`, the flags and metrics in their generated pages, and the mechanisms in the journal |
+
+To find what the rewrite had lost, a script listed every name in code style that the old pages had and no new page has. That found the metrics' labels, `a=spillway-smooth` and the need for `CAP_LEASE`, which went back in. A script cannot do that for sentences, so those were compared by reading.

@@ -1,4 +1,4 @@
-// Reports a browser's delay, freezes and concealed audio on some links. See docs/watch/delay.md.
+// Reports a browser's delay, freezes and concealed audio on some links. See docs/reference/client-figures.md.
 import { test } from 'node:test';
 import { startTrial } from './support/timing.js';
 

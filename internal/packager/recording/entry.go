@@ -2,7 +2,7 @@
 //
 // A stream's folder, DIR/BROADCAST/STREAM, holds immutable segments, and append-only journals with unique names that describe
 // them. The recording is the union of what the folder holds, so copies of it can be laid over each other in any order.
-// The playlists in the folder are derived from the journals. docs/watch/recording.md describes the format.
+// The playlists in the folder are derived from the journals. docs/reference/formats.md describes the format.
 package recording
 
 import (

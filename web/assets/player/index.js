@@ -1,4 +1,4 @@
-// The module that other sites import. See docs/watch/player.md.
+// The module that other sites import. See docs/watch/embedding.md.
 export { Refusal } from '../common/refusal.js';
 export { Player } from './player.js';
 export { Viewer } from './viewer.js';
