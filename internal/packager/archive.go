@@ -172,7 +172,7 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 	}
 	// Listing a recording of days takes the processor a while, so the viewers who ask meanwhile share the result.
 	return fromDisk(p.archive, fmt.Sprintf("%p %s", c.whole, key), func() ([]byte, error) {
-		playlist := c.Playlist(rendition, c.ended, p.config.RecordFor > 0)
+		playlist := c.Playlist(rendition, c.ended, p.config.RecordFor > 0 || c.HasExpired())
 		playlist.OfferDeltas(delta)
 		text := playlist.Text(p.addresses(request))
 		p.archive.replays.put(key, c.whole, text)

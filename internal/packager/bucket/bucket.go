@@ -101,6 +101,15 @@ func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 	return data, b.failure(name, err)
 }
 
+// Has implements recording.Store.
+func (b *Bucket) Has(ctx context.Context, name string) (bool, error) {
+	_, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
+	if err = b.failure(name, err); errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 // Put implements recording.Store. The store checks the bytes against their digest.
 func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, transferWithin)

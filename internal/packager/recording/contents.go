@@ -131,6 +131,7 @@ func load(p place, files map[string]fs.FileInfo, copies *copies, known []stored)
 	}
 	if c.sort(); p.shelf != nil {
 		clear(c.absent) // the store has them
+		c.leaveOutDeleted(p)
 	}
 	return c, nil
 }

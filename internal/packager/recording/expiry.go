@@ -189,8 +189,16 @@ func (r *Recording) files() map[string]bool {
 
 // expiryAt returns what has expired once all is gone that was written before a time, and that nothing newer needs.
 func (r *Recording) expiryAt(before time.Time) expiry {
+	return r.expiryFrom(r.firstYoung(func(s stored) bool {
+		// A missing file may be on its way back from a backup, so it is old only if its entry says so.
+		file, err := statIfAny(filepath.Join(r.folder, s.name))
+		return err == nil && (file == nil && s.timeOf(s.end).Before(before) || file != nil && file.ModTime().Before(before))
+	}))
+}
+
+// expiryFrom returns what has expired once the recording begins with a take, and with those of its segments that end at or after a floor.
+func (r *Recording) expiryFrom(first int, floor media.Position) expiry {
 	next := expiry{Sweep: r.expiry.Sweep + 1, Replay: r.expiry.Replay, Plain: r.expiry.Plain, Takes: map[media.PublicationName]expiredPart{}}
-	first, floor := r.firstYoung(before)
 	for i := range r.takes {
 		if part, known := r.expiry.Takes[r.takes[i].publication]; i < first {
 			all := [hls.Renditions]media.Position{never, never, never, never, never}
@@ -224,9 +232,9 @@ func (r *Recording) expiryAt(before time.Time) expiry {
 	return next
 }
 
-// firstYoung returns the index of the first take with a segment that was not written before a time, and the least end of such a segment.
-// That is zero if the take has no older one. A missing file may be on its way back from a backup, so it is old only if its entry says so.
-func (r *Recording) firstYoung(before time.Time) (index int, floor media.Position) {
+// firstYoung returns the index of the first take with a segment that is not old, and the least end of such a segment.
+// That is zero if the take has no old one.
+func (r *Recording) firstYoung(isOld func(stored) bool) (index int, floor media.Position) {
 	for i := range r.takes {
 		t, floor, hasOld := &r.takes[i], never, false
 		for rendition, segments := range t.segments {
@@ -234,8 +242,7 @@ func (r *Recording) firstYoung(before time.Time) (index int, floor media.Positio
 				if s.start < r.expiry.Takes[t.publication].Kept[rendition] {
 					continue
 				}
-				file, err := statIfAny(filepath.Join(r.folder, s.name))
-				if err != nil || file == nil && !s.timeOf(s.end).Before(before) || file != nil && !file.ModTime().Before(before) {
+				if !isOld(s) {
 					floor = min(floor, s.end)
 					break
 				}

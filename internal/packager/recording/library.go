@@ -46,6 +46,10 @@ func (r *Recorder) Read(id media.StreamID) (*Recording, error) {
 	if err := shared.shelf.update(shared.folder, r.isWritten(id)); err != nil {
 		return nil, err
 	}
+	whole, err := shared.read()
+	if err != nil || !whole.probeIfDue() {
+		return whole, err
+	}
 	return shared.read()
 }
 

@@ -118,6 +118,9 @@ func Streams(dir, broadcast string) ([]string, error) {
 	return slices.Concat(withBoth, withoutAudio, withoutVideo), nil
 }
 
+// HasExpired reports whether the recording has lost its start to retention, or to a store's lifecycle rule.
+func (r *Recording) HasExpired() bool { return r.expiry.Sweep > 0 }
+
 // Empty reports whether the recording has no segment.
 func (r *Recording) Empty() bool { return len(r.part()) == 0 }
 

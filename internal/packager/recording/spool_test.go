@@ -33,6 +33,7 @@ type memoryStore struct {
 	objects map[string][]byte
 	random  *rand.Rand
 	failing float64 // the share of requests
+	hasRule bool    // the test deletes old segments
 }
 
 func newMemoryStore(t *testing.T, seed uint64) *memoryStore {
@@ -80,6 +81,14 @@ func (m *memoryStore) Get(ctx context.Context, name string) (data []byte, err er
 	return data, err
 }
 
+func (m *memoryStore) Has(ctx context.Context, name string) (has bool, err error) {
+	err = m.do(ctx, func() error {
+		has = m.objects[name] != nil
+		return nil
+	})
+	return has, err
+}
+
 func (m *memoryStore) Put(ctx context.Context, name string, data []byte) error {
 	return m.do(ctx, func() error {
 		if strings.HasSuffix(name, journalSuffix) {
@@ -87,7 +96,7 @@ func (m *memoryStore) Put(ctx context.Context, name string, data []byte) error {
 				m.t.Errorf("%s has lost lines", name)
 			}
 			for _, line := range testkit.Must(parseJournal(data)) {
-				if folder := path.Dir(path.Dir(name)) + "/"; line.Segment != nil && (len(m.objects[folder+line.Segment.Name]) != line.Segment.Bytes || m.objects[folder+line.Segment.Init] == nil) {
+				if folder := path.Dir(path.Dir(name)) + "/"; line.Segment != nil && !m.hasRule && (len(m.objects[folder+line.Segment.Name]) != line.Segment.Bytes || m.objects[folder+line.Segment.Init] == nil) {
 					m.t.Errorf("%s names %s, which the store lacks", name, line.Segment.Name)
 				}
 			}

@@ -40,6 +40,8 @@ type Store interface {
 	List(ctx context.Context, folder string) (map[string]int64, error)
 	// Get returns an error that is fs.ErrNotExist only if the store says that it has no such object.
 	Get(ctx context.Context, name string) ([]byte, error)
+	// Has returns false and no error only if the store says that it has no such object.
+	Has(ctx context.Context, name string) (bool, error)
 	// Put returns nil once the store has the object for good.
 	Put(ctx context.Context, name string, data []byte) error
 }
@@ -53,10 +55,14 @@ type shelf struct {
 	mu       sync.Mutex
 	copies   *copies // nil until it has been listed
 	listedAt time.Time
+	probedAt time.Time // when it last began to look for what has been deleted
 }
 
 // copies are the journals that only the store has, and the initialisation sections that they name. So the folder's writer never waits for the store. They never change.
-type copies struct{ files map[string][]byte }
+type copies struct {
+	files   map[string][]byte
+	deleted map[string]bool // the segments that a lifecycle rule has taken
+}
 
 func shelfOf(store Store, id media.StreamID) *shelf {
 	if store == nil {
@@ -69,6 +75,13 @@ func shelfOf(store Store, id media.StreamID) *shelf {
 func ReadStore(ctx context.Context, store Store, id media.StreamID) (*Recording, error) {
 	d := &reader{shelf: shelfOf(store, id)}
 	if _, err := d.shelf.list(ctx, ""); err != nil {
+		return nil, err
+	}
+	whole, err := d.read()
+	if err == nil {
+		err = whole.probe(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return d.read()
@@ -87,7 +100,7 @@ func (s *shelf) latest() (*copies, time.Time) {
 func (s *shelf) forget() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.copies = nil
+	s.copies, s.probedAt = nil, time.Time{}
 }
 
 // update lists the shelf if that is due. While the spool is being written, once is enough: another packager's takes would change a replay that is under way.
@@ -154,7 +167,7 @@ func (s *shelf) list(ctx context.Context, spool string) (map[string]int64, error
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.listedAt = time.Now(); s.copies == nil || len(wanted) > 0 || len(files) != len(before) {
-		s.copies = &copies{files}
+		s.copies = &copies{files, cmp.Or(s.copies, new(copies)).deleted}
 	}
 	return sizes, nil
 }
