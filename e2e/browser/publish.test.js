@@ -66,14 +66,21 @@ test('a camera that is turned while it sends is shown upright', async (t) => {
   }
 });
 
-test('a turned camera is upright in HLS', { todo: 'it lies on its side: see journal/bugs/turned-camera-is-sideways-in-hls.md' }, async (t) => {
+test('a turned camera is upright in HLS', async (t) => {
   const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1'] });
-  await publishTurned(t, cluster, 90);
+  const studio = await publishTurned(t, cluster, 90);
   const index = `${cluster.node('packager-1').http}/hls/cup/cam1/index.m3u8?token=${cluster.token}`;
   await until('a playlist', async () => (await fetch(index)).ok);
   // ffmpeg turns its pictures by the angle that the file states, as a player does.
   const { stdout } = await promisify(execFile)(installed('ffmpeg'), ['-v', 'error', '-i', index, ...'-an -frames:v 1 -f framemd5 -'.split(' ')], { timeout: 30_000 });
   assert.equal(stdout.match(/#dimensions 0: (\S+)/)?.[1], '180x320');
+  const page = await openPage(t, 'about:blank');
+  await page.addInitScript('delete window.RTCPeerConnection');
+  await page.goto(`${cluster.door}/watch/cup#token=${cluster.token}`);
+  for (const [rotation, height] of [[90, 320], [0, 180], [270, 320]]) {
+    await studio.evaluate(`window.rotation = ${rotation}`);
+    await plays(page, 'cam1', height);
+  }
 });
 
 test('a publish page that is replaced stops, and one with a priority stands by and takes over', async (t) => {

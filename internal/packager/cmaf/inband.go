@@ -26,11 +26,18 @@ func (i *Init) InBandName() string {
 	if !ok {
 		return ""
 	}
-	name := inBandPrefix + base64.RawURLEncoding.EncodeToString(sets.SPS) + "." + base64.RawURLEncoding.EncodeToString(sets.PPS) + ".mp4"
+	name := inBandPrefix + turnTag(i.Turns) + base64.RawURLEncoding.EncodeToString(sets.SPS) + "." + base64.RawURLEncoding.EncodeToString(sets.PPS) + ".mp4"
 	if len(name) > maxInBandName {
 		return ""
 	}
 	return name
+}
+
+// InBandAtAngleOf returns a name from InBandName, with the angle of the Init of H.264 that has another name.
+func InBandAtAngleOf(name, other string) string {
+	_, sets := cutTurnTag(name, inBandPrefix)
+	turns, _ := cutTurnTag(other, initPrefix)
+	return inBandPrefix + turnTag(turns) + sets
 }
 
 // IsInBand reports whether a name claims to be from InBandName.
@@ -38,13 +45,14 @@ func IsInBand(name string) bool { return strings.HasPrefix(name, inBandPrefix) }
 
 // InBand returns the Init that has a name from InBandName.
 func InBand(name string) (*Init, error) {
-	fields := strings.Split(strings.TrimPrefix(name, inBandPrefix), ".")
+	turns, sets := cutTurnTag(name, inBandPrefix)
+	fields := strings.Split(sets, ".")
 	if len(name) > maxInBandName || len(fields) != 3 {
 		return nil, errInBandName
 	}
 	sps, _ := base64.RawURLEncoding.DecodeString(fields[0]) // the name is checked below
 	pps, _ := base64.RawURLEncoding.DecodeString(fields[1])
-	init, err := newInit(&codecs.H264{SPS: sps, PPS: pps})
+	init, err := newInit(&codecs.H264{SPS: sps, PPS: pps}, turns)
 	if err != nil || init.InBandName() != name {
 		return nil, errInBandName
 	}

@@ -32,6 +32,7 @@ type Init struct {
 	Codec         string      // as RFC 6381 writes it
 	Width, Height int         // zero for audio
 	Video         media.Codec // likewise
+	Turns         uint8       // as in media.Frame
 
 	codec codecs.Codec
 }
@@ -48,15 +49,15 @@ var (
 )
 
 func mustInit(codec codecs.Codec) *Init {
-	init, err := newInit(codec)
+	init, err := newInit(codec, 0)
 	if err != nil {
 		panic(err) // the codec is a constant
 	}
 	return init
 }
 
-func newInit(codec codecs.Codec) (init *Init, err error) {
-	init = &Init{codec: codec}
+func newInit(codec codecs.Codec, turns uint8) (init *Init, err error) {
+	init = &Init{codec: codec, Turns: turns % Angles}
 	switch codec := codec.(type) {
 	case *codecs.H264:
 		err = init.describeH264(codec)
@@ -75,7 +76,7 @@ func newInit(codec codecs.Codec) (init *Init, err error) {
 		return nil, err
 	}
 	init.Data, err = Header(init)
-	init.Name = initPrefix + videoFormats[init.Video].tag + hashOf(init.Data)
+	init.Name = initPrefix + videoFormats[init.Video].tag + turnTag(init.Turns) + hashOf(init.Data)
 	return init, err
 }
 
@@ -100,7 +101,7 @@ func VideoOf(name string) media.Codec {
 func ParseInit(data []byte) (*Init, error) {
 	path := mp4.BoxPath{mp4.BoxTypeMoov(), mp4.BoxTypeTrak(), mp4.BoxTypeMdia(), mp4.BoxTypeMinf(), mp4.BoxTypeStbl(), mp4.BoxTypeStsd(), mp4.BoxTypeAv01(), mp4.BoxTypeAv1C()}
 	if boxes, _ := mp4.ExtractBoxWithPayload(bytes.NewReader(data), nil, path); len(boxes) == 1 { // as in Header
-		return newInit(configureAV1(boxes[0].Payload.(*mp4.Av1C).ConfigOBUs))
+		return newInit(configureAV1(boxes[0].Payload.(*mp4.Av1C).ConfigOBUs), turnsIn(data))
 	}
 	var parsed fmp4.Init
 	if err := parsed.Unmarshal(bytes.NewReader(data)); err != nil {
@@ -109,7 +110,7 @@ func ParseInit(data []byte) (*Init, error) {
 	if len(parsed.Tracks) != 1 {
 		return nil, errors.New("it does not have exactly one track")
 	}
-	return newInit(parsed.Tracks[0].Codec)
+	return newInit(parsed.Tracks[0].Codec, turnsIn(data))
 }
 
 // Header returns the start of a file that has the given tracks, which are numbered from 1.
@@ -125,6 +126,9 @@ func Header(tracks ...*Init) ([]byte, error) {
 		header.Tracks = append(header.Tracks, &fmp4.InitTrack{ID: i + 1, TimeScale: uint32(track.time(media.Second)), Codec: codec})
 	}
 	data, err := marshal(header.Marshal)
+	for i, matrix := range matricesIn(data) {
+		copy(matrix, matrixOf(tracks[i].Turns))
+	}
 	return bytes.Replace(data, standIn, original, 1), err
 }
 

@@ -50,15 +50,15 @@ func Picture(frame *media.Frame) (sample Sample, err error) {
 	if config == nil {
 		return Sample{}, errNoParameterSets
 	}
-	sample.Init, err = newInit(config)
+	sample.Init, err = newInit(config, frame.Turns)
 	return sample, err
 }
 
-// initOfStored returns that of a keyframe of any codec, or nil.
+// initOfStored returns that of a keyframe of any codec, or nil. A keyframe does not show its angle.
 func initOfStored(data []byte) *Init {
 	for c := range media.CodecLimit {
 		if Carries(c) {
-			if init, err := newInit(videoFormats[c].configure(data)); err == nil {
+			if init, err := newInit(videoFormats[c].configure(data), 0); err == nil {
 				return init
 			}
 		}

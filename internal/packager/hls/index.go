@@ -163,7 +163,8 @@ func appendVariant(text []byte, address string, main Offer, audio *Offer) []byte
 	}
 	text = fmt.Appendf(text, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q", peak, mean, codecs)
 	if main.Rendition.IsVideo() {
-		text = fmt.Appendf(text, ",RESOLUTION=%dx%d", main.Init.Width, main.Init.Height)
+		width, height := main.Init.Shown()
+		text = fmt.Appendf(text, ",RESOLUTION=%dx%d", width, height)
 	}
 	if main.Rendition.IsVideo() && main.FrameRate > 0 {
 		text = fmt.Appendf(text, ",FRAME-RATE=%.3f", main.FrameRate)

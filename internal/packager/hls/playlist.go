@@ -58,11 +58,11 @@ func (p *Playlist) AddressReports(query url.Values, variable bool) {
 	}
 }
 
-// FixMap has all of the playlist's H.264 use one initialisation section.
+// FixMap has all of the playlist's H.264 use one initialisation section, or one for each angle of a camera that is turned.
 func (p *Playlist) FixMap(name string) {
 	for i, entry := range p.Entries {
 		if entry.Init != "" && cmaf.VideoOf(entry.Init) == media.H264 {
-			p.Entries[i].Init = name
+			p.Entries[i].Init = cmaf.InBandAtAngleOf(name, entry.Init)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hls"
 )
 
@@ -153,6 +154,9 @@ func describe(folder, name string) (stored, error) {
 	}
 	if s.independent {
 		s.init = outline.Init.Name
+		for turns := uint8(1); turns < cmaf.Angles && r.IsVideo() && isAbsent(folder, s.init); turns++ {
+			s.init = outline.Init.Turned(turns).Name
+		}
 	}
 	if fields := publicationInName.FindStringSubmatch(name); fields != nil {
 		publication, _ := strconv.ParseUint(fields[1], 16, 32) // the patterns allow only numbers that fit

@@ -18,7 +18,7 @@ var (
 	// fileName matches the names of segments and initialisation sections, none of which leads out of the folder.
 	fileName = regexp.MustCompile(`^\w[\w.-]*\.(m4s|mp4)$`)
 	// ownFile matches the media that a packager writes. Any other file in a folder, such as an export, is the operator's.
-	ownFile = regexp.MustCompile(`^(init-(\w+-)?[0-9a-f]+\.mp4|(video\d|opus|aac)-.+\.m4s)$`)
+	ownFile = regexp.MustCompile(`^(init-(\w+-){0,2}[0-9a-f]+\.mp4|(video\d|opus|aac)-.+\.m4s)$`)
 )
 
 // stored describes one segment.

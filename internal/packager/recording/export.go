@@ -124,9 +124,9 @@ func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments [
 		}
 		// Programs take the header's picture size for that of the whole file.
 		var largest *cmaf.Init
-		seen := map[string]bool{}
+		seen, lengths := map[string]*cmaf.Init{}, map[string]media.Position{}
 		for i, s := range segments[first:] {
-			if seen[s.init] {
+			if lengths[s.init] += s.end - s.start; seen[s.init] != nil {
 				continue
 			}
 			init, err := r.readInit(s.stored)
@@ -136,16 +136,25 @@ func (r *Recording) layOut(audio hls.Rendition) (tracks []*cmaf.Init, segments [
 			if largest != nil && init.Video != largest.Video {
 				return nil, nil, codecChange(segments[first+i-1].stored, s.stored)
 			}
-			if seen[s.init] = true; largest == nil || init.Width*init.Height > largest.Width*largest.Height {
+			if seen[s.init] = init; largest == nil || init.Width*init.Height > largest.Width*largest.Height {
 				largest = init
 			}
 		}
 		if largest != nil {
-			tracks = append(tracks, largest)
+			tracks = append(tracks, largest.Turned(usualAngle(seen, lengths)))
 		}
 	}
 	slices.SortStableFunc(segments, func(a, b exported) int { return cmp.Compare(a.at, b.at) })
 	return tracks, segments, nil
+}
+
+// usualAngle returns the angle that lasts longest, since a file has only one. Both maps go by the names of initialisation sections.
+func usualAngle(inits map[string]*cmaf.Init, lengths map[string]media.Position) uint8 {
+	sums := make([]media.Position, cmaf.Angles)
+	for name, init := range inits {
+		sums[init.Turns] += lengths[name]
+	}
+	return uint8(slices.Index(sums, slices.Max(sums)))
 }
 
 // codecChange says how to export a recording in which one sender's video follows another's of a different codec.

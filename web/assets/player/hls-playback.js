@@ -54,6 +54,14 @@ function forbidSeekingBack(video, signal) {
   signal.addEventListener('abort', () => Reflect.deleteProperty(video, 'currentTime'));
 }
 
+/**
+ * Returns by how many right angles a segment's pictures are to be turned. The name of its initialisation section says so.
+ * @param {import('hls.js').Fragment} segment
+ */
+function angleOf(segment) {
+  return (segment.initSegment ?? segment).relurl?.match(/(?:init|inband)-(?:av1-|h265-)?turn(\d)-/)?.[1] ?? '0';
+}
+
 function hasMediaSource() {
   return 'MediaSource' in globalThis || 'ManagedMediaSource' in globalThis;
 }
@@ -71,7 +79,7 @@ export class HLSPlayback {
   unsupported = false;
   /** How much later its sender may place a picture than that of an earlier playback, in 90 kHz ticks. The index states it. */
   restartSkipTicks = 0;
-  /** Whether the index, which hls.js reads only once, has gained the commentary that the viewer wants. */
+  /** Whether the index, which hls.js reads only once, has gained the commentary that the viewer wants, or the camera has been turned. */
   outdated = false;
   #video;
   /** @type {(() => Promise<Response>) | undefined} */
@@ -135,6 +143,15 @@ export class HLSPlayback {
     });
     hls.on(Hls.Events.MANIFEST_LOADED, (_, { sessionData }) => {
       this.restartSkipTicks = Number(sessionData?.['spillway.restart-skip-ms']?.VALUE ?? 0) * TICKS_PER_MS;
+    });
+    // Chromium keeps the angle of a video's first initialisation section.
+    /** @type {string | undefined} */
+    let firstAngle;
+    hls.on(Hls.Events.FRAG_BUFFERED, (_, { frag }) => {
+      if (frag.type === 'main') firstAngle ??= angleOf(frag);
+    });
+    hls.on(Hls.Events.FRAG_CHANGED, (_, { frag }) => {
+      this.outdated ||= firstAngle !== undefined && angleOf(frag) !== firstAngle;
     });
     // Opus is the sender's own audio, and the same at every packager.
     const audio = Hls.getMediaSource()?.isTypeSupported('audio/mp4; codecs="opus"') ? 'opus' : 'aac';
