@@ -105,19 +105,26 @@ func (t *IndexTap) NextTags(yield func([]uint16) bool) {
 }
 
 // unwrap returns the index with the given sequence number that is nearest to its sender's latest. A new sender goes on from the highest.
+// One that returns may have woken from a pause, or may have been given the session back, so it goes on from whichever is nearer.
 func (s *indexSpace) unwrap(from netip.AddrPort, sequence uint16) int64 {
 	near := s.latest
 	switch {
 	case s.page == nil:
 		s.sender, near = from, int64(sequence)
 	case from != s.sender:
-		var known bool
-		if near, known = s.others[from]; !known {
-			near = s.highest
+		near = s.highest
+		if own, known := s.others[from]; known && distance(own, sequence) <= distance(s.highest, sequence) {
+			near = own
 		}
 		s.others[s.sender], s.sender = s.latest, from
 	}
 	return near + int64(int16(sequence-uint16(near)))
+}
+
+// distance returns how far a sequence number is from that of an index, either way.
+func distance(index int64, sequence uint16) int {
+	ahead := int(int16(sequence - uint16(index)))
+	return max(ahead, -ahead)
 }
 
 // slot makes an index the latest, and returns the place of its tag.

@@ -37,6 +37,12 @@ func (s sealer) report(ssrc uint32, at uint64) (reused int) {
 	return 0
 }
 
+// handBack gives an edge the rollover counter of another.
+func handBack(from, to sealer) sealer {
+	to.Context = from.Context
+	return to
+}
+
 func TestTheTapFindsAnIndexThatTwoPacketsShare(t *testing.T) {
 	for name, c := range map[string]struct {
 		send func(owner, backup sealer) int
@@ -50,6 +56,12 @@ func TestTheTapFindsAnIndexThatTwoPacketsShare(t *testing.T) {
 		"a backup above the owner, which wakes far behind": {func(a, b sealer) int {
 			return a.media(7, 0, 100, "a") + b.media(7, 9000, 40_000, "b") + a.media(7, 100, 110, "a") + b.media(7, 40_000, 66_000, "b")
 		}, 0},
+		"an owner that is handed the session back much later": {func(a, b sealer) int {
+			return a.media(7, 0, 40_000, "a") + b.media(7, 44_200, 73_500, "b") + handBack(b, a).media(7, 73_500, 74_500, "c")
+		}, 0},
+		"the same, too low": {func(a, b sealer) int {
+			return a.media(7, 0, 30_000, "a") + b.media(7, 34_000, 80_000, "b") + handBack(b, a).media(7, 79_996, 81_000, "c")
+		}, 4},
 		"a changed retransmission":     {func(a, _ sealer) int { return a.media(7, 0, 30_000, "a") + a.media(7, 5, 6, "b") }, 1},
 		"a backup that starts too low": {func(a, b sealer) int { return a.media(7, 0, 500, "a") + b.media(7, 497, 600, "b") }, 3},
 		"an owner that passes its lease": {func(a, b sealer) int {
