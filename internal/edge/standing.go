@@ -110,7 +110,7 @@ func (e *Edge) reviewStanding(now mono.Time) {
 		e.evacuateSome()
 		return
 	}
-	if self.Health = report.Health; len(suffering) > 0 && outlier.MayLeave(self, edges) {
+	if self.Health = report.Health; len(suffering) > 0 && s.judge.MayLeave(now, self, edges) {
 		for _, v := range suffering[:min(len(suffering), int(overload.Interval/drainGap))] {
 			v.session.Do(v.endIfUnreached)
 		}

@@ -12,7 +12,7 @@ import (
 func (n *Node) edgesFleet() edge.Fleet {
 	fleet := edge.Fleet{Name: n.plan.Name, Zone: n.plan.Zone, Totals: n.lowest().OtherEdges()}
 	for _, e := range n.lowest().Edges() {
-		fleet.Edges = append(fleet.Edges, outlier.Edge{Name: e.Name, Zone: e.Zone, Load: e.Load})
+		fleet.Edges = append(fleet.Edges, outlier.Edge{Name: e.Name, Zone: e.Zone, Load: e.Load, At: e.At})
 	}
 	return fleet
 }

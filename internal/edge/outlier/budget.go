@@ -10,7 +10,7 @@ import "time"
 const (
 	// Stall is the shortest wait for video that a viewer sees as a freeze.
 	Stall = 400 * time.Millisecond
-	// loadsTakeUpTo is how long one edge's load takes to reach another of its zone.
+	// loadsTakeUpTo is how long one edge's load takes to reach another of its zone, in a small fleet.
 	loadsTakeUpTo = 200 * time.Millisecond
 	// firstHold is how long an edge is left alone after its first verdict.
 	firstHold = 8 * time.Second
@@ -44,6 +44,8 @@ const (
 	leastViewers = 3
 	// One edge in leftOneIn may be left at a time.
 	leftOneIn = 5
+	// Half of an edge's peers must have reported since its trouble began, or enoughWitnesses of them.
+	enoughWitnesses = 2 * leftOneIn
 	// With those on trial, leastEmptied may be even in a small zone, so that a second fault need not wait for the end of a trial.
 	leastEmptied = 2
 	// claimTime is how long an edge is suspect first. Of two that become so together, each has then heard of the other.

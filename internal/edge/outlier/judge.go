@@ -13,16 +13,17 @@ import (
 //
 // A trial that fails makes the edge suspect again, and one that is no longer suspect goes back to where it was.
 type Judge struct {
-	standing     signal.Standing
-	since        mono.Time     // when it took that standing; for a suspect, when it last had to wait its turn
-	hold         time.Duration // of its latest verdict
-	trialFrom    mono.Time     // zero unless it has yet to pass a trial
-	steppedAt    mono.Time     // when the allowance last grew, or was last in doubt
-	allowance    int
-	alarmedAt    mono.Time // when most viewers last began to be troubled
-	stalledAt    mono.Time // when the process last stood still
-	excusedUntil mono.Time
-	savesUntil   mono.Time
+	standing      signal.Standing
+	since         mono.Time     // when it took that standing; for a suspect, when it last had to wait its turn
+	hold          time.Duration // of its latest verdict
+	trialFrom     mono.Time     // zero unless it has yet to pass a trial
+	steppedAt     mono.Time     // when the allowance last grew, or was last in doubt
+	allowance     int
+	troubledSince mono.Time // when most viewers began to be troubled; zero if they are not
+	alarmedAt     mono.Time // when that was last found to be this edge's own trouble
+	stalledAt     mono.Time // when the process last stood still
+	excusedUntil  mono.Time
+	savesUntil    mono.Time
 }
 
 // Verdict is what an edge is to do.
@@ -59,22 +60,29 @@ func (j *Judge) Step(now mono.Time, self Edge, own Counts, edges []Edge) Verdict
 	if now < j.excusedUntil {
 		own.Troubled, own.Suffering = 0, 0
 	}
-	if (j.alarmedAt == 0 || now.Sub(j.alarmedAt) > firstHold) && j.standing != signal.Degraded && j.isWorse(self, share{own.Troubled, own.Watching}, peers) {
-		j.alarmedAt, j.savesUntil = now, now.Add(sufferingFrom)
+	if own.Troubled == 0 || 2*own.Troubled < own.Watching {
+		j.troubledSince = 0
+	} else if j.troubledSince == 0 {
+		j.troubledSince = now
+	}
+	// The alarm cannot wait for the peers' next loads. If those show the same trouble, it ends.
+	alarming := j.isWorse(self, share{own.Troubled, own.Watching}, peers, j.troubledSince.Add(-loadsTakeUpTo))
+	if alarming && (j.alarmedAt == 0 || now.Sub(j.alarmedAt) > firstHold) && j.standing != signal.Degraded {
+		j.alarmedAt = now
 	}
 	verdict := j.decide(now, self, own, peers)
-	verdict.SavesKeyframes = now < j.savesUntil
+	verdict.SavesKeyframes = now < j.savesUntil || alarming && j.alarmedAt != 0 && now.Sub(j.alarmedAt) < sufferingFrom
 	return verdict
 }
 
 func (j *Judge) decide(now mono.Time, self Edge, own Counts, peers []Edge) Verdict {
-	switch worse := j.isWorse(self, share{own.Suffering, own.Watching}, peers); {
+	switch worse := j.isWorse(self, share{own.Suffering, own.Watching}, peers, j.troubledSince); {
 	case j.standing == signal.Degraded && (len(peers) == 0 || !hasTurn(self, peers) || !worse && now.Sub(j.since) >= j.hold):
 		j.trialFrom, j.steppedAt, j.allowance = now, now, firstAllowance
 		j.become(now, signal.Recovering)
 	case j.standing == signal.Degraded:
 	case worse:
-		return j.suspect(now, self, peers)
+		return j.suspect(now, self, share{own.Suffering, own.Watching}, peers)
 	case j.trialFrom != 0:
 		j.goOnTrial(now, own, peers)
 	default:
@@ -83,19 +91,23 @@ func (j *Judge) decide(now mono.Time, self Edge, own Counts, peers []Edge) Verdi
 	return j.verdict()
 }
 
-// isWorse reports whether at least half of the edge's viewers suffer, and clearly more than elsewhere. An edge on trial has to prove itself,
+// isWorse reports whether at least half of the edge's viewers suffer, and clearly more than elsewhere since some moment. An edge on trial has to prove itself,
 // so however few will do. One that is short because it has far more viewers than its peers is only full: they would fare no better with those.
-func (j *Judge) isWorse(self Edge, suffering share, peers []Edge) bool {
-	others, room := troubledAt(peers...), 0
+func (j *Judge) isWorse(self Edge, suffering share, peers []Edge, since mono.Time) bool {
+	if suffering.bad == 0 || 2*suffering.bad < suffering.of {
+		return false
+	}
+	heard := witnesses(peers, since)
+	others, room := troubledAt(heard...), 0
 	for _, e := range peers {
 		if !e.Short && !e.Doubted {
 			room += max(e.Limit(true)-e.Viewers, 0)
 		}
 	}
 	switch {
-	case suffering.bad == 0, 2*suffering.bad < suffering.of, others.of < leastViewers, room == 0:
+	case others.of < leastViewers, room == 0:
 		return false
-	case self.Short && self.Viewers*len(peers) > 2*others.of:
+	case self.Short && self.Viewers*len(heard) > 2*others.of:
 		return false
 	case j.trialFrom != 0:
 		return suffering.ratio() >= 2*others.ratio()
@@ -103,8 +115,8 @@ func (j *Judge) isWorse(self Edge, suffering share, peers []Edge) bool {
 	return suffering.bad >= leastViewers && suffering.worseThan(others)
 }
 
-// suspect has the edge claim its turn to be left.
-func (j *Judge) suspect(now mono.Time, self Edge, peers []Edge) Verdict {
+// suspect has the edge claim its turn to be left. The claim stands once peers have reported who would by then have made theirs.
+func (j *Judge) suspect(now mono.Time, self Edge, suffering share, peers []Edge) Verdict {
 	if j.standing == signal.Well && now.Sub(j.since) > longestHold {
 		j.hold = 0
 	}
@@ -113,7 +125,8 @@ func (j *Judge) suspect(now mono.Time, self Edge, peers []Edge) Verdict {
 		j.since = now
 		return j.verdict()
 	}
-	if j.savesUntil = now.Add(claimTime); now.Sub(j.since) >= claimTime {
+	j.savesUntil = now.Add(claimTime)
+	if rivalsBy := j.since.Add(loadsTakeUpTo / 2); now.Sub(j.since) >= claimTime && j.isWorse(self, suffering, peers, rivalsBy) && hasTurn(self, witnesses(peers, rivalsBy)) {
 		j.savesUntil = now.Add(LeaveWithin)
 		j.hold, j.trialFrom = min(max(2*j.hold, firstHold), longestHold), 0
 		j.become(now, signal.Degraded)
@@ -137,6 +150,11 @@ func (j *Judge) goOnTrial(now mono.Time, own Counts, peers []Edge) {
 		j.trialFrom = 0
 		j.become(now, signal.Well)
 	}
+}
+
+// MayLeave is like the function of that name, for viewers who suffer now. It goes only by loads that were measured while they did.
+func (j *Judge) MayLeave(now mono.Time, self Edge, edges []Edge) bool {
+	return MayLeave(self, witnesses(Peers(self, edges), max(j.troubledSince, now.Add(-sufferingFrom))))
 }
 
 func (j *Judge) become(now mono.Time, standing signal.Standing) {

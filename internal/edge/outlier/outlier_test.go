@@ -3,6 +3,7 @@ package outlier
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,12 +72,52 @@ func (z *zone) step(suffering func(edge int) int) (verdicts []Verdict, degraded 
 	for i := range z.edges {
 		e, bad := &z.edges[i], suffering(i)
 		verdict := z.judges[i].Step(z.now, *e, Counts{Watching: e.Viewers, Troubled: bad, Suffering: bad}, heard)
-		e.Health = signal.Health{Standing: verdict.Standing, Watching: e.Viewers, Troubled: bad}
+		e.At, e.Health = z.now, signal.Health{Standing: verdict.Standing, Watching: e.Viewers, Troubled: bad}
 		if verdicts = append(verdicts, verdict); verdict.Standing == signal.Degraded {
 			degraded++
 		}
 	}
 	return verdicts, degraded
+}
+
+// In a large fleet each load comes late, by up to 1.4 s. A fault begins at each of the edges that it strikes within 0.3 s of the first.
+func TestOldLoadsSingleNoEdgeOut(t *testing.T) {
+	const viewers, onset = 1000, 20
+	for _, test := range []struct{ edges, zones, struck, least, most int }{
+		{100, 1, 100, 0, 0}, {100, 50, 100, 0, 0}, {100, 1, 1, 1, 1}, {100, 50, 1, 1, 1}, {100, 1, 50, 1, 25},
+	} {
+		random, z := rand.New(rand.NewPCG(3, 4)), newZone(test.edges, viewers)
+		var past [][]Edge
+		degraded, begins := map[int]bool{}, make([]int, test.edges)
+		for i := range z.edges {
+			z.edges[i].Zone, begins[i] = fmt.Sprint(i%test.zones), onset+random.IntN(4)
+		}
+		lags := random.Perm(test.edges * test.edges)
+		for step := range onset + 40 {
+			z.now, past = z.now.Add(loadsTakeUpTo/2), append(past, slices.Clone(z.edges))
+			for i := range z.edges {
+				heard, own := make([]Edge, test.edges), Counts{Watching: viewers}
+				for other := range heard {
+					heard[other] = past[max(step-lags[i*test.edges+other]%14, 0)][other]
+				}
+				if i < test.struck && step >= begins[i] {
+					own.Troubled = viewers
+				}
+				if i < test.struck && step >= begins[i]+4 {
+					own.Suffering = viewers
+				}
+				e := &z.edges[i]
+				verdict := z.judges[i].Step(z.now, *e, own, heard)
+				e.At, e.Health = z.now, signal.Health{Standing: verdict.Standing, Watching: viewers, Troubled: own.Troubled}
+				if verdict.Standing == signal.Degraded {
+					degraded[i] = true
+				}
+			}
+		}
+		if len(degraded) < test.least || len(degraded) > test.most {
+			t.Errorf("%+v: %d edges were degraded", test, len(degraded))
+		}
+	}
 }
 
 func TestAFifthOfAZoneIsLeftAtMost(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 )
 
@@ -12,6 +13,7 @@ import (
 type Edge struct {
 	Name, Zone string
 	signal.Load
+	At mono.Time // when it measured that load. Only a Judge reads it
 }
 
 // Peers returns the edges in service that one is compared with: the others of its zone, or of the fleet if it is alone there.
@@ -21,6 +23,20 @@ func Peers(self Edge, edges []Edge) []Edge {
 		return others
 	}
 	return slices.DeleteFunc(others, func(e Edge) bool { return e.Zone != self.Zone })
+}
+
+// witnesses returns the peers that can say how the others have fared since some moment, or none if too few can yet. In a large fleet
+// most loads are about a second old, and by those every edge would seem to be the only one that a new fault has struck.
+func witnesses(peers []Edge, since mono.Time) []Edge {
+	if len(peers) == 0 {
+		return nil
+	}
+	latest := slices.SortedStableFunc(slices.Values(peers), func(a, b Edge) int { return cmp.Compare(b.At, a.At) })
+	needed := latest[min((len(peers)+1)/2, enoughWitnesses)-1].At
+	if needed < since {
+		return nil
+	}
+	return slices.DeleteFunc(latest, func(e Edge) bool { return e.At < max(since, needed.Add(-loadsTakeUpTo)) })
 }
 
 // share is so many viewers who fare badly, of so many.
