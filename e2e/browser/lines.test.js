@@ -75,7 +75,7 @@ test('the player takes the layer of its size, and only audio while it is hidden'
 });
 
 for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
-  test(`${browser} adds, drops and pauses streams with one offer, and asks for no list while it plays`, async (t) => {
+  test(`${browser} adds, drops and pauses streams with no new offer, and asks for no list while it plays`, async (t) => {
     const cluster = await Cluster.start(t);
     const sender = await openSite(t, 'chromium', cluster.door);
     await sender('publishNumbers', 'game', cluster.publishToken);
@@ -83,6 +83,7 @@ for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
     const call = await openSite(t, browser, cluster.door);
     await join(call, ['game'], { token: cluster.token });
     const lists = await call('fetched', '/streams/');
+    const { offers } = await call('status'); // a join rightly asks a second door if the first is slow
 
     const addedAt = Date.now();
     await sender('publishNumbers', 'cam1', cluster.publishToken);
@@ -100,7 +101,7 @@ for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
     await paused(call);
     await call('setStreams', ['game']);
     await moving(call, ['game'], 10);
-    assert.equal((await call('status')).offers, 1);
+    assert.equal((await call('status')).offers, offers);
     assert.deepEqual(await call('fetched', '/streams/'), lists, 'a playing page asked for the list');
   });
 }

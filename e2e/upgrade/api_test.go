@@ -21,7 +21,6 @@ import (
 
 func TestTheAPIAndTheCommandsAnswerInAMixedFleet(t *testing.T) {
 	t.Parallel()
-	was, is := buildCommit(t, *previous), build(t, checkout)
 	fleet := testkit.Must(launch.Plan(launch.Config{Binary: is, Origins: 2, Edges: 2, StateDir: t.TempDir()}))
 	defer fleet.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)

@@ -5,6 +5,8 @@ package upgrade
 import (
 	"cmp"
 	"encoding/json"
+	"flag"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -69,47 +71,58 @@ var nextRelease = []struct{ file, behind, code string }{
 	{"control/fleet/standing.go", "self := d.fleet.config.Self\n", `self.Roles = append([]Role{"added"}, self.Roles...)` + "\n"},
 }
 
+// These are the programs of the previous release, of the checkout and of nextRelease.
+var was, is, next string
+
+// TestMain builds them all first, since a compiler that ran beside a test would hold up its viewers.
+func TestMain(m *testing.M) {
+	flag.Parse()
+	dir := testkit.Must(os.MkdirTemp("", "spillway-upgrade"))
+	defer os.RemoveAll(dir)
+	was, is, next = buildCommit(filepath.Join(dir, "was"), *previous), build(filepath.Join(dir, "is"), checkout), buildNext(filepath.Join(dir, "next"))
+	m.Run()
+}
+
 // buildNext builds nextRelease. An overlay keeps its edits out of the checkout.
-func buildNext(t *testing.T) string {
-	dir, overlay := t.TempDir(), struct{ Replace map[string]string }{map[string]string{}}
+func buildNext(dir string) string {
+	testkit.Must(0, os.Mkdir(dir, 0o700))
+	overlay := struct{ Replace map[string]string }{map[string]string{}}
 	for _, edit := range nextRelease {
 		original := filepath.Join(checkout, "internal", edit.file)
 		text := string(testkit.Must(os.ReadFile(cmp.Or(overlay.Replace[original], original))))
 		if count := strings.Count(text, edit.behind); count != 1 {
-			t.Fatalf("%s has %q %d times: adapt nextRelease", edit.file, edit.behind, count)
+			log.Panicf("%s has %q %d times: adapt nextRelease", edit.file, edit.behind, count)
 		}
-		overlay.Replace[original] = write(t, dir, edit.file, strings.Replace(text, edit.behind, edit.behind+edit.code, 1))
+		overlay.Replace[original] = write(dir, edit.file, strings.Replace(text, edit.behind, edit.behind+edit.code, 1))
 	}
-	return build(t, checkout, "-overlay", write(t, dir, "overlay.json", string(testkit.Must(json.Marshal(overlay)))))
+	return build(dir, checkout, "-overlay", write(dir, "overlay.json", string(testkit.Must(json.Marshal(overlay)))))
 }
 
-// buildCommit builds an earlier commit of the checkout.
-func buildCommit(t *testing.T, commit string) string {
-	dir := t.TempDir()
+// buildCommit builds an earlier commit of the checkout. Without its paths, the build cache serves it in any directory.
+func buildCommit(dir, commit string) string {
+	testkit.Must(0, os.Mkdir(dir, 0o700))
 	archive := filepath.Join(dir, "source.tar")
-	execute(t, checkout, "git", "archive", "--output", archive, commit)
-	execute(t, dir, "tar", "-xf", archive)
-	return build(t, dir)
+	execute(checkout, "git", "archive", "--output", archive, commit)
+	execute(dir, "tar", "-xf", archive)
+	return build(dir, dir, "-trimpath")
 }
 
-func build(t *testing.T, source string, flags ...string) (program string) {
-	program = filepath.Join(t.TempDir(), "spillway")
-	execute(t, source, "go", append(append([]string{"build", "-buildvcs=false", "-o", program}, flags...), "./cmd/spillway")...)
+func build(dir, source string, flags ...string) (program string) {
+	program = filepath.Join(dir, "spillway")
+	execute(source, "go", append(append([]string{"build", "-buildvcs=false", "-o", program}, flags...), "./cmd/spillway")...)
 	return program
 }
 
-func write(t *testing.T, dir, name, text string) (path string) {
+func write(dir, name, text string) (path string) {
 	path = filepath.Join(dir, strings.ReplaceAll(name, "/", "-"))
-	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
-		t.Fatal(err)
-	}
+	testkit.Must(0, os.WriteFile(path, []byte(text), 0o600))
 	return path
 }
 
-func execute(t *testing.T, dir, program string, arguments ...string) {
-	command := exec.CommandContext(t.Context(), program, arguments...)
+func execute(dir, program string, arguments ...string) {
+	command := exec.Command(program, arguments...)
 	command.Dir = dir
 	if output, err := command.CombinedOutput(); err != nil {
-		t.Fatalf("%v: %v\n%s", command, err, output)
+		log.Panicf("%v: %v\n%s", command, err, output)
 	}
 }

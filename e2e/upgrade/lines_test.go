@@ -18,7 +18,6 @@ import (
 // The viewer has paused one stream and added another, of which its backup may know nothing.
 func TestLinesOutlastAMigrationToThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	was, is := buildCommit(t, *previous), build(t, checkout)
 	fleet := testkit.Must(launch.Plan(launch.Config{Binary: is, Origins: 1, Edges: 2, StateDir: t.TempDir()}))
 	defer fleet.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -16,7 +16,6 @@ import (
 // Each stage begins with a kill of every node, so its revocations come from the disks.
 func TestRevocationsOutlastAnUpgradeFromThePreviousReleaseAndARollBack(t *testing.T) {
 	t.Parallel()
-	was, is := buildCommit(t, *previous), build(t, checkout)
 	fleet := testkit.Must(launch.Plan(launch.Config{Binary: was, Origins: 3, Edges: 2, StateDir: t.TempDir()}))
 	defer fleet.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

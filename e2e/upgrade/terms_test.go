@@ -20,7 +20,6 @@ import (
 
 func TestATokenWithLimitsNeverPlaysAtThePreviousRelease(t *testing.T) {
 	t.Parallel()
-	was, is := buildCommit(t, *previous), build(t, checkout)
 	fleet := testkit.Must(launch.Plan(launch.Config{Binary: is, Origins: 1, Edges: 2, StateDir: t.TempDir()}))
 	defer fleet.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

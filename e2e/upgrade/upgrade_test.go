@@ -23,12 +23,12 @@ const longestGap = record.Second
 
 func TestUpgradeToTheNextReleaseAndRollBack(t *testing.T) {
 	t.Parallel()
-	rehearse(t, build(t, checkout), buildNext(t))
+	rehearse(t, is, next)
 }
 
 func TestUpgradeFromThePreviousReleaseAndRollBack(t *testing.T) {
 	t.Parallel()
-	rehearse(t, buildCommit(t, *previous), build(t, checkout))
+	rehearse(t, was, is)
 }
 
 // rehearse plays the lab's scenario, which also waits for the new protocol to be turned on, and off again.
