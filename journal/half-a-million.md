@@ -96,7 +96,7 @@ The violations were P1 4,792, P2 155, P4 3,906, P5 3,935, P6 43,327 and P7 221. 
 ## What these runs do not show
 
 A model who did not write the scenario checked it. No witness sits in the lost zone, so those migrations are judged at the decoder and by their SRTP indexes, but not on the wire. The edges' seats are 28% full.
-A record holds neither the zones' delays nor `--awake`. `scale/event` was not run at full size: one of its pilot's four hosts was already too busy.
+A record holds neither the zones' delays nor `--awake`.
 
 ## The event at full size
 
@@ -106,3 +106,6 @@ One machine holds 2% of that audience, and has no slowest machine.
 The machine time that is left pays for one run of about 200 core-hours, so `zone` and `breadth` are not run again. A pilot of six small guests checks the commands.
 The run has 256 guests: 2 for origins, 50 of 2 cores for relays, and 204 of 8 cores. `fit` leaves out what it leaves out, and nothing replaces those.
 If fewer than 180 of the large ones remain, the audience is 2,200 for each that does. The rule was fixed before the run.
+
+`fit` left out 4 small guests, with 6.4, 8.0, 12.2 and 39.8% stolen, and 38 large ones: 5.1, 5.3, 5.3, 5.5, 5.5, 5.6, 5.6, 5.9, 6.2, 6.2, 6.2, 7.1, 7.5, 7.5, 8.0, 8.1, 8.2, 8.5, 8.8, 8.8, 9.0, 9.0, 10.0, 11.2, 11.2, 11.3, 11.3, 11.3, 12.1, 13.1, 13.2, 14.8, 15.5, 20.2, 20.2, 20.3, 21.0 and 28.7%.
+So the run had 365,200 viewers. There was no time for `--measure-speed`. **It was void, and failed.** [where-the-time-goes.md](where-the-time-goes.md) has its figures and findings.

@@ -8,6 +8,8 @@ import { Webhooks } from './webhooks.js';
 const { PORT = '3000', ADMINS = 'http://localhost:8081', ADMIN_TOKEN, WEBHOOK_KEY, KEY_FILE = 'tickets.pem' } = process.env;
 if (!WEBHOOK_KEY) throw new Error('set WEBHOOK_KEY to what `spillway webhook-key` prints');
 
+// The fleet finds and revokes only accounts with such names.
+const HOLDER = /^[\w.@+:|/=-]{1,128}$/;
 const PRICE_PER_GB = 0.02;
 // Edges are kept this full, which leaves room for a surge while more machines start.
 const AIM = 0.7;
@@ -28,7 +30,9 @@ const ROUTES = {
 
   'POST /events/*/tickets': ({ body }, event) => {
     const { account, plan, seconds } = JSON.parse(body) ?? {};
-    if (typeof account !== 'string' || !Object.hasOwn(PLANS, plan) || !Number.isInteger(seconds)) throw new Refusal(400, 'give an account, a plan and whole seconds');
+    if (typeof account !== 'string' || !HOLDER.test(account) || !Object.hasOwn(PLANS, plan) || !Number.isInteger(seconds) || seconds <= 0) {
+      throw new Refusal(400, 'give an account of up to 128 letters, digits and _.@+:|/=-, a plan, and whole seconds above zero');
+    };
     return { token: tickets.issue(account, event, plan, seconds) };
   },
 

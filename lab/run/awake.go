@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"runtime"
 	"time"
 )
 
@@ -16,15 +17,24 @@ func keepAwake(ctx context.Context) (spinners, error) {
 	if err != nil {
 		return nil, err
 	}
-	all := spinners{}
+	all, started := spinners{}, make(chan error)
+	go func() {
+		runtime.LockOSThread() // a spinner dies with the thread that started it, which another goroutine could otherwise take and end
+		started <- all.start(ctx, cores)
+		<-ctx.Done()
+	}()
+	return all, <-started
+}
+
+func (s spinners) start(ctx context.Context, cores []int) error {
 	for _, core := range cores {
-		all[core] = exec.CommandContext(ctx, "sh", "-c", "while :; do :; done")
-		if err := startIdle(all[core], core); err != nil {
-			return nil, fmt.Errorf("--awake: %w", err)
+		s[core] = exec.CommandContext(ctx, "sh", "-c", "while :; do :; done")
+		if err := startIdle(s[core], core); err != nil {
+			return fmt.Errorf("--awake: %w", err)
 		}
-		go all[core].Wait() //nolint:errcheck // it ends only by being killed
+		go s[core].Wait() //nolint:errcheck // it ends only by being killed
 	}
-	return all, nil
+	return nil
 }
 
 // discount takes the spinners' own time off the time that their cores have been busy.
