@@ -78,7 +78,11 @@ func (c *drainCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%s was not drained: %w", c.Node, err)
 	}
 	for err == nil && report.State == status.Draining && !report.Empty() {
-		fmt.Printf("%s: %d viewers, %d senders and %d children left\n", c.Node, report.Viewers, len(report.Senders), report.Children)
+		if report.Spooled > 0 {
+			fmt.Printf("%s: %d recordings are yet to reach the bucket, or to be announced\n", c.Node, report.Spooled)
+		} else {
+			fmt.Printf("%s: %d viewers, %d senders and %d children left\n", c.Node, report.Viewers, len(report.Senders), report.Children)
+		}
 		time.Sleep(500 * time.Millisecond)
 		report, err = client.Report(ctx, c.Node)
 	}

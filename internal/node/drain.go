@@ -31,6 +31,9 @@ func (n *Node) Drain() <-chan struct{} {
 		if n.origin != nil {
 			n.origin.Refuse()
 		}
+		if n.packager != nil {
+			n.packager.Leave()
+		}
 		n.drain.begun.Store(true)
 		n.log.Info("draining")
 		go func() {
@@ -42,6 +45,9 @@ func (n *Node) Drain() <-chan struct{} {
 			defer leaving.Wait()
 			leaving.Go(func() { n.revocations.Leave(ctx) })
 			err := n.drainRoles(ctx)
+			if n.packager != nil {
+				err = errors.Join(err, n.packager.Drain(ctx))
+			}
 			n.handOverCounts()
 			n.awaitVoters(ctx)
 			if n.edge != nil {

@@ -113,7 +113,7 @@ func (n *Node) report() status.Node {
 	report.Refusals, report.ZoneOnly = n.door.Refusals(), n.plan.ZoneOnly
 	report.Records, report.RecordingFails = n.plan.recorded(), n.packager != nil && n.packager.RecordingFails()
 	if n.packager != nil {
-		report.Ordered = n.packager.Ordered()
+		report.Ordered, report.Spooled = n.packager.Ordered(), n.packager.Unfinished()
 	}
 	report.Feeds = n.feeds.Feeds(time.Now())
 	report.Setup = &status.Setup{Voters: len(n.fleet.Voters()), ReserveEdges: n.plan.ReserveEdges, Public: n.plan.Public, NoMigration: n.plan.NoMigration}

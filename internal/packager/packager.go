@@ -5,6 +5,7 @@ package packager
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -293,6 +294,35 @@ func (p *Packager) Live() (streams, audioOnly []media.StreamID) {
 // RecordingFails reports whether segments do not reach the disk.
 func (p *Packager) RecordingFails() bool {
 	return p.recorder != nil && p.recorder.Stats().Problem != ""
+}
+
+// Unfinished counts the recordings that would lose frames or their webhook if the spool were lost.
+func (p *Packager) Unfinished() int {
+	if p.recorder == nil {
+		return 0
+	}
+	return p.recorder.Stats().Unfinished
+}
+
+// Leave has it finish those now. It goes on serving and recording.
+func (p *Packager) Leave() {
+	if p.recorder != nil {
+		p.recorder.Leave()
+	}
+}
+
+// Drain waits a while for that.
+func (p *Packager) Drain(ctx context.Context) error {
+	const within = 10 * time.Second // a store or receiver that takes longer is down
+	if p.recorder == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	if p.recorder.AwaitFinished(ctx); p.Unfinished() > 0 {
+		return errors.New("some recordings still need the spool")
+	}
+	return nil
 }
 
 // RecordingWarnings says why the recordings do not get all that they should.

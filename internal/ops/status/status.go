@@ -76,6 +76,8 @@ type Node struct {
 	Ordered map[string]bool `json:"ordered,omitempty"`
 	// RecordingFails says that its disk is full, failing or too slow.
 	RecordingFails bool `json:"recording_fails,omitempty"`
+	// Spooled counts the recordings that need its disk, since its bucket lacks some of them or their webhooks are due.
+	Spooled int `json:"spooled,omitempty"`
 	// Full is the limit for which its edge refuses newcomers now.
 	Full signal.Limit `json:"full,omitempty"`
 	// Demand is what its edge's viewers want, as a share of what it carries.

@@ -117,4 +117,6 @@ func (a *Audience) add(b Audience) {
 }
 
 // Empty reports whether nobody depends on the node any more.
-func (n Node) Empty() bool { return n.Viewers == 0 && n.Children == 0 && len(n.Senders) == 0 }
+func (n Node) Empty() bool {
+	return n.Viewers == 0 && n.Children == 0 && len(n.Senders) == 0 && n.Spooled == 0
+}

@@ -114,6 +114,8 @@ type Stats struct {
 	Loss            string // why a recording has lately lost frames or segments; empty if none has
 	UnsentBytes     int64  // of segments that wait for the store
 	Unannounced     string // why a whole recording's webhook waits; empty if none does
+	// Unfinished counts the recordings that need the spool: those that cannot be copied, and those that have ended and are yet to be announced.
+	Unfinished int
 }
 
 // Open claims a directory, which it makes if need be. If the disk is failing, the recorder says so in its Stats, and keeps trying.
@@ -127,7 +129,7 @@ func OpenSpool(dir string, store Store, log *slog.Logger) (*Recorder, error) {
 		queues: map[media.StreamID]*queue{}, ended: map[media.StreamID]endedStream{}, readers: map[media.StreamID]sharedReader{},
 	}
 	if store != nil {
-		r.spool = &spool{store: store}
+		r.spool = &spool{store: store, leaving: make(chan struct{})}
 	}
 	first := make(chan error, 1)
 	r.writers.Go(func() {
@@ -408,6 +410,7 @@ func (r *Recorder) Stats() Stats {
 	}
 	if r.spool != nil {
 		r.spool.describe(&stats)
+		stats.Unfinished = max(r.spool.unfinished, r.endedSince(r.spool.lookedAt))
 	}
 	return stats
 }
@@ -429,5 +432,8 @@ func (r *Recorder) Close() {
 	case <-done:
 	case <-time.After(closeWithin):
 		r.log.Error("the recording's last segments have not reached the disk or the store", "bytes", r.Stats().QueuedBytes)
+	}
+	if stats := r.Stats(); stats.Unfinished > 0 || stats.UnsentBytes > 0 {
+		r.log.Error("the spool has recordings that the store lacks, or whose webhooks are due: start a packager on this state directory", "spool", r.dir.path)
 	}
 }

@@ -60,12 +60,15 @@ type spool struct {
 	store   Store
 	copying sync.Mutex // held during a round
 	folders map[media.StreamID]*spooled
+	leaving chan struct{} // closed by Leave
 
 	// The recorder's lock guards these.
 	problem     error
 	unannounced error
 	began       time.Time // the present round; zero between two
 	unsent      int64     // bytes
+	unfinished  int       // as in Stats, but for the streams that have ended since
+	lookedAt    time.Time // when the round that counted those began
 }
 
 // spooled is what is known of one folder.
@@ -83,12 +86,7 @@ type spooled struct {
 // KeepCopying moves the recordings to the store, and announces those that are whole, until the context ends.
 func (r *Recorder) KeepCopying(ctx context.Context, ending Ending) {
 	var announcing sync.Mutex // a receiver that hangs holds no copy up
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(copyEvery):
-		}
+	for r.spool.awaitRound(ctx) {
 		if wholes := r.copyAll(ctx, ending.MayGoOn); announcing.TryLock() {
 			go func() {
 				defer announcing.Unlock()
@@ -112,6 +110,7 @@ func (r *Recorder) copyAll(ctx context.Context, mayGoOn func(media.StreamID, tim
 	defer s.copying.Unlock()
 	r.mu.Lock()
 	s.began = time.Now()
+	unfinished, leaving := 0, s.isLeaving()
 	r.mu.Unlock()
 	var group errgroup.Group
 	group.SetLimit(streamsAtOnce)
@@ -130,8 +129,12 @@ func (r *Recorder) copyAll(ctx context.Context, mayGoOn func(media.StreamID, tim
 			if err == nil {
 				whole, err = r.conclude(ctx, f, mayGoOn)
 			}
+			owed := (err != nil || !r.isWritten(id)) && !(ripe{path: f.path, size: f.size}).announced()
 			r.mu.Lock()
 			defer r.mu.Unlock()
+			if owed {
+				unfinished++
+			}
 			if unsent += left; whole != nil {
 				wholes = append(wholes, *whole)
 			}
@@ -139,7 +142,7 @@ func (r *Recorder) copyAll(ctx context.Context, mayGoOn func(media.StreamID, tim
 		})
 	}
 	err := group.Wait()
-	if len(folders) == 0 && (s.folders == nil || s.problem != nil) { // so that a wrong bucket or key shows before the event
+	if len(folders) == 0 && !leaving && (s.folders == nil || s.problem != nil) { // so that a wrong bucket or key shows before the event
 		_, err = s.store.List(ctx, "")
 	}
 	r.mu.Lock()
@@ -148,6 +151,9 @@ func (r *Recorder) copyAll(ctx context.Context, mayGoOn func(media.StreamID, tim
 		r.log.Error("the recordings wait in the spool, because they cannot be copied to the store", "error", err)
 	} else if err == nil && s.problem != nil {
 		r.log.Info("the store has the recordings again")
+	}
+	if leaving == s.isLeaving() {
+		s.unfinished, s.lookedAt = unfinished, s.began
 	}
 	s.folders, s.problem, s.unsent, s.began = folders, err, unsent, time.Time{}
 	return wholes
@@ -293,7 +299,7 @@ func (f *spooled) settle(ctx context.Context, to *shelf, name string, text []byt
 func (r *Recorder) conclude(ctx context.Context, f *spooled, mayGoOn func(media.StreamID, time.Time) bool) (_ *ripe, err error) {
 	quiet, state := time.Since(f.changedAt), ripe{path: f.path, size: f.size}
 	switch {
-	case quiet < hls.EndAfter || r.isWritten(f.id) || mayGoOn(f.id, f.changedAt):
+	case quiet < hls.EndAfter && !r.spool.isLeaving() || r.isWritten(f.id) || mayGoOn(f.id, f.changedAt):
 		return nil, nil
 	case state.announced() && quiet > rememberFor:
 		return nil, r.onWriter(ctx, f.id, state.clear)
