@@ -25,7 +25,7 @@ The same backlog lets a new ffmpeg begin at once after a crash. It is used once 
 
 **The cores are shared out by an estimate, and corrected by the outcome.** Ten seconds of noisy 720p30 took 1.2 s of a core to decode and 7.3 s more to encode, on a busy Xeon guest: 235 and 38 million pixels a second. Real pictures are mostly easier, so the estimate is 250 and 50.
 Reading each child's processor time would work only on Linux, and says nothing before the child runs. An ffmpeg that is yielding pictures and still 2 s behind gets two thirds of its lines, which about halves its cost. One that yields nothing has hung, and keeps its size.
-It does not grow back, since each try would be another freeze on a machine that has failed once.
+It [grows back](bugs/conversion-stays-small.md) once a trial beside it has kept up.
 
 **A conversion runs at niceness 10.** With 1080p60 on one shared core, ffmpeg's threads starved the gateway, which after 30 s ended the feed and blamed its uplink. With the niceness the feed stayed, went from 720 to 480 to 360 lines, and `status` said that the machine was too slow.
 Decoding alone was more than that core had. Smaller pictures do not help then, and a lower frame rate would not either, with B-frames.

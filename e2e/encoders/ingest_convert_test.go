@@ -177,9 +177,6 @@ exec ffmpeg "$@"
 // The gateway's ffmpeg is slow until the video has been made smaller, as on a machine that is busy for a moment.
 func TestIngestReturnsToTheFullSize(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, `the video stays small`) {
-		return
-	}
 	slow := filepath.Join(t.TempDir(), "ffmpeg")
 	script := `#!/bin/sh
 case "$*" in *480\*min*) [ -e "$0.idle" ] || exec ffmpeg -readrate 0.5 "$@" ;; esac
@@ -191,9 +188,8 @@ exec ffmpeg "$@"
 	g.awaitOutput(t, "the video is converted to 360 lines")
 	wantHeights(t, 360)
 	testkit.Must(0, os.WriteFile(slow+".idle", nil, 0o600))
-	if !eventually(10*time.Second, func() bool { layers := senderOf(t).Layers; return len(layers) == 1 && layers[0].Height == 480 }) {
-		t.Error("the video stays small")
-	}
+	wantHeights(t, 480)
+	awaitFeed(t, streamOf(t), status.FeedConverting, "the video is converted, since it")
 }
 
 func TestIngestSaysWhenItsFFmpegKeepsFailing(t *testing.T) {

@@ -62,6 +62,7 @@ type videoRoute struct {
 	mostLines int           // that this machine has not failed at
 	failing   bool          // its ffmpeg keeps being replaced
 	share     float64       // of the cores
+	regrowth  regrowth
 }
 
 func newVideoRoute(r *route, tools tools, notes *notes) *videoRoute {
@@ -86,7 +87,7 @@ func (v *videoRoute) write(picture feed.Packet) error {
 	if reshaped {
 		v.resize()
 	}
-	v.tools.cores.set(&v.share, v.cost(v.lines))
+	v.tools.cores.set(&v.share, v.cost(v.claimedLines()))
 	converter := v.converter
 	switch converter.Write(picture); {
 	case v.treatment == passing: // it has proved too slow
@@ -96,6 +97,7 @@ func (v *videoRoute) write(picture feed.Packet) error {
 			v.failing = failing
 			v.describe()
 		}
+		v.regrow(picture)
 	case converter.LostAgain():
 		return errKeyframesLost
 	default:
@@ -240,13 +242,14 @@ func (v *videoRoute) convertToLadder() error {
 }
 
 func (v *videoRoute) startConverter(sinks ...sink) {
-	v.converter = v.newConverter(v.tools.ffmpeg, v.job(), sinks...)
+	v.converter = v.newConverter(v.tools.ffmpeg, v.job(v.lines), sinks...)
 	v.converter.TooSlow = v.relieve
+	v.regrowth.rest()
 	v.describe()
 }
 
-// job returns the conversion for the video's present shape and the lines that it has been given.
-func (v *videoRoute) job() ffmpeg.Job {
+// job returns the conversion for the video's present shape and so many lines.
+func (v *videoRoute) job(lines int) ffmpeg.Job {
 	ladder, height := v.tools.ladder, v.survey.height()
 	if ladder == nil {
 		kbit := ffmpeg.ScaleKbit(usualKbit, v.survey.pixels(height)/(usualWidth*usualHeight))
@@ -255,14 +258,16 @@ func (v *videoRoute) job() ffmpeg.Job {
 		}
 		ladder = ffmpeg.Ladder{{Height: height, Kbit: kbit, Codec: feed.H264}}
 	}
-	job, _ := ladder.Within(height, v.lines).From(v.track.Codec)
+	job, _ := ladder.Within(height, lines).From(v.track.Codec)
 	return job
 }
 
 // resize fits the next child to the video's shape and to the cores. A feed that is on air gets leastLines even if the cores are taken.
 func (v *videoRoute) resize() {
+	v.regrowth.rest()
+	v.regrowth.lines = 0
 	v.claim(true)
-	v.converter.SetJob(v.job())
+	v.converter.SetJob(v.job(v.lines))
 	v.describe()
 }
 
@@ -276,6 +281,7 @@ func (v *videoRoute) relieve() {
 }
 
 func (v *videoRoute) stopConverting() {
+	v.regrowth.rest()
 	v.converter.Close()
 	v.tools.cores.set(&v.share, 0)
 	v.report(note{impaired: true, text: v.flaw.unmended(errTooSlow).Detail})
@@ -296,7 +302,7 @@ func (v *videoRoute) describe() {
 	case trouble != nil:
 		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video freezes, since converting it to %d lines keeps failing: %s (ffmpeg: %v)", v.lines, v.remedy(), trouble)})
 	case v.lines < v.fullLines():
-		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video is converted to %d lines, since the gateway could not keep up with %d: %s. It stays so until the encoder reconnects", v.lines, v.fullLines(), v.remedy())})
+		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video is converted to %d lines, since the gateway could not keep up with %d: %s. It grows again once the machine has room", v.lines, v.fullLines(), v.remedy())})
 	case v.flaw == errHEVC:
 		v.report(note{converting: true, text: "the video passes untouched, and is also converted to H.264, since many browsers cannot play HEVC"})
 	case v.flaw != nil:
@@ -318,6 +324,7 @@ func (v *videoRoute) report(n note) {
 func (v *videoRoute) close() {
 	v.stopBeside()
 	if v.converter != nil {
+		v.regrowth.rest()
 		v.converter.Close()
 		v.tools.cores.set(&v.share, 0)
 	}

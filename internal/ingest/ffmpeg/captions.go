@@ -86,7 +86,7 @@ func (q *captionQueue) add(next caption) {
 
 // insert returns a picture with the captions that are due, before its first slice. Those of pictures that ffmpeg has dropped go with it.
 func (q *captionQueue) insert(codec feed.Codec, picture feed.Packet) (data []byte) {
-	const rounding, lastSliceType = time.Millisecond, 5
+	const lastSliceType = 5
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	var due []byte

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -29,6 +30,9 @@ const (
 
 // child is one ffmpeg process. If the gateway dies, the process reads the end of its input and exits.
 type child struct {
+	placing
+	until    atomic.Int64 // the PTS from which its pictures are not wanted. It ends once all of its outputs have got there
+	finished atomic.Int32 // counts those that have
 	queue    chan feed.Packet
 	captions []captionQueue // one for each output
 	shift    time.Duration  // from the feed's clock to the child's
@@ -40,13 +44,21 @@ type child struct {
 	err      error         // why; set before exited is closed
 }
 
+// placing is a child's place among others.
+type placing struct {
+	niceness int
+	from     time.Duration // the PTS before which the pictures, and their captions, have gone out another way
+	after    *child        // if it is set, nothing is emitted until that one has ended
+}
+
 // startChild starts a process whose input is some packets, and then its queue.
-func startChild(program Program, job Job, opening []feed.Packet, emit func(output int, packet feed.Packet)) (*child, error) {
+func startChild(program Program, job Job, opening []feed.Packet, emit func(output int, packet feed.Packet), p placing) (*child, error) {
 	ctx, kill := context.WithCancel(context.Background())
 	first := opening[0].DTS
-	c := &child{queue: make(chan feed.Packet, queuePackets), shift: clockStart - first, kill: kill, exited: make(chan struct{})}
+	c := &child{placing: p, queue: make(chan feed.Packet, queuePackets), shift: clockStart - first, kill: kill, exited: make(chan struct{})}
 	c.captions = make([]captionQueue, len(job.outputs))
 	c.reached.Store(int64(first - clockStart))
+	c.until.Store(math.MaxInt64)
 	cmd, complaints := program.command(ctx, job.arguments()), new(tail)
 	cmd.Stderr, cmd.WaitDelay = complaints, time.Second
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: job.video != ""}                                                          // a priority reaches all of its threads only by its group
@@ -73,7 +85,7 @@ func startChild(program Program, job Job, opening []feed.Packet, emit func(outpu
 		return nil, err
 	}
 	if job.video != "" {
-		_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, videoNiceness) // it fails only if the child has gone, or is nicer already
+		_ = syscall.Setpriority(syscall.PRIO_PGRP, cmd.Process.Pid, p.niceness) // it fails only if the child has gone, or is nicer already
 	}
 	pumps.Go(func() { c.writeInput(ctx, job.video, opening, job.newWriter(stdin)) })
 	go func() {
@@ -109,7 +121,7 @@ func (c *child) writeInput(ctx context.Context, video feed.Codec, opening []feed
 }
 
 func (c *child) keepCaptions(video feed.Codec, picture feed.Packet) {
-	if units := captionsOf(video, picture.Data); units != nil {
+	if units := captionsOf(video, picture.Data); units != nil && picture.PTS+rounding >= c.from {
 		for i := range c.captions {
 			c.captions[i].add(caption{picture.PTS, units})
 		}
@@ -123,6 +135,13 @@ func (c *child) readOutput(read func() (feed.Packet, error), output int, video f
 			return
 		}
 		packet.PTS, packet.DTS = packet.PTS-c.shift, packet.DTS-c.shift
+		if int64(packet.PTS) >= c.until.Load() {
+			c.finish(read)
+			return
+		}
+		if c.after != nil {
+			<-c.after.exited
+		}
 		if output == 0 {
 			c.reached.Store(int64(packet.PTS))
 			c.activeAt.Store(int64(mono.Now()))
@@ -130,6 +149,16 @@ func (c *child) readOutput(read func() (feed.Packet, error), output int, video f
 		}
 		packet.Data = c.captions[output].insert(video, packet)
 		emit(output, packet)
+	}
+}
+
+// finish ends an output. It is read on, or the process could not write the others.
+func (c *child) finish(read func() (feed.Packet, error)) {
+	if int(c.finished.Add(1)) == len(c.captions) {
+		c.kill()
+	}
+	for err := error(nil); err == nil; {
+		_, err = read()
 	}
 }
 

@@ -25,6 +25,9 @@ const (
 	// After a failure the next child starts at once. After each further one within steadyTime of its start, the pause doubles.
 	firstPause, maxPause = 250 * time.Millisecond, 4 * time.Second
 	steadyTime           = 10 * time.Second
+
+	// rounding is the most by which a timestamp changes on its way through a child.
+	rounding = time.Millisecond
 )
 
 var (
@@ -42,7 +45,9 @@ type Converter struct {
 	emit    func(output int, packet feed.Packet)
 	log     *slog.Logger
 
+	niceness  int    // of its children, if they convert video
 	child     *child // nil between two
+	outgoing  *child // the one before, while it yields the pictures before notBefore
 	startedAt time.Time
 	first     feed.Packet // the child's
 	lastDTS   time.Duration
@@ -68,7 +73,7 @@ type probe struct {
 
 // NewConverter returns a converter that calls emit with each packet that ffmpeg makes. Each output has a goroutine of its own for that.
 func NewConverter(program Program, job Job, emit func(output int, packet feed.Packet), log *slog.Logger) *Converter {
-	return &Converter{program: program, job: job, emit: emit, log: log, notBefore: math.MinInt64}
+	return &Converter{program: program, job: job, emit: emit, log: log, niceness: videoNiceness, notBefore: math.MinInt64}
 }
 
 // SetJob replaces the job, for the same track and outputs, from the next child on.
@@ -95,6 +100,9 @@ func (c *Converter) Write(packet feed.Packet) {
 	if c.lastDTS = packet.DTS; isVideo {
 		c.backlog.Add(c.job.video, packet)
 	}
+	if c.outgoing != nil {
+		c.feedOutgoing(packet)
+	}
 	if c.child != nil {
 		c.supervise(now, packet)
 	}
@@ -119,7 +127,6 @@ func (c *Converter) LostAgain() bool { return c.losses > 1 }
 
 // start has a new child yield the track from the latest packet on. Video is decoded from its entry point for that.
 func (c *Converter) start(now time.Time, latest feed.Packet) {
-	const rounding = time.Millisecond
 	job, opening, from := c.job, []feed.Packet{latest}, max(latest.PTS, c.notBefore)
 	if job.video != "" {
 		opening = c.backlog.pictures
@@ -137,7 +144,7 @@ func (c *Converter) start(now time.Time, latest feed.Packet) {
 	}
 	var err error
 	c.first, c.startedAt, c.probe = opening[0], now, probe{pts: from, sentAt: now.Add(from - latest.PTS)}
-	if c.child, err = startChild(c.program, job, opening, c.emit); err != nil {
+	if c.child, err = startChild(c.program, job, opening, c.emit, placing{c.niceness, c.notBefore, c.outgoing}); err != nil {
 		c.fail(now, err)
 	}
 }
@@ -196,7 +203,7 @@ func (c *Converter) Trouble() error {
 
 // Close ends the child, and returns once nothing more is emitted.
 func (c *Converter) Close() {
-	if c.child != nil {
+	if c.stopOutgoing(); c.child != nil {
 		c.child.stop()
 		c.child = nil
 	}
