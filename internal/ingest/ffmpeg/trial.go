@@ -45,8 +45,8 @@ func (t *Trial) Write(picture feed.Packet) (ended, passed bool) {
 		return false, false
 	}
 	defer t.Close()
-	real := t.of.child
-	if t.own.failure != nil || own == nil || real == nil || t.of.backlog.pictures == nil || own.reached.Load() < real.reached.Load()-int64(trialLag) {
+	present := t.of.child
+	if t.own.failure != nil || own == nil || present == nil || t.of.backlog.pictures == nil || own.reached.Load() < present.reached.Load()-int64(trialLag) {
 		return true, false
 	}
 	t.of.changeAt(picture.PTS+t.firstAt.Sub(t.beganAt)+successorLead, t.job)

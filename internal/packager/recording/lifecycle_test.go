@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -132,4 +133,30 @@ func TestAGrowingReplayListsOnlyWhatARuleHasLeftAndKeepsItsNumbers(t *testing.T)
 			}
 		})
 	}
+}
+
+func TestARecordingGoesOnInAStoreThatHasLostItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, s, segments := newMemoryStore(t, 1), new(spooler), segmentsOf(1, time.Second, 0, 40)
+		store.hasRule = true
+		s.start(t, t.TempDir(), store)
+		s.add(segments[:len(segments)/2])
+		synctest.Wait()
+		clear(store.objects)
+		s.add(segments[len(segments)/2:])
+		s.End(game, true)
+		time.Sleep(time.Minute)
+		whole, events := testkit.Must(ReadStore(t.Context(), store, game)), s.events(false)
+		if len(events) != 1 || events[0].Length != whole.Length() || len(exportedFrames(t, whole)[0]) < 18*5 {
+			t.Errorf("the store has %v, and the events are %+v", whole.Length(), events)
+		}
+		for name := range numbersOf(store.objects["cup/game/video0.m3u8"]) {
+			if store.objects["cup/game/"+name] == nil {
+				t.Errorf("the plain playlist names %s, which the store lacks", name)
+			}
+		}
+		if loss := s.Stats().Loss; !strings.Contains(loss, "no longer has") {
+			t.Errorf("the operator is told %q", loss)
+		}
+	})
 }

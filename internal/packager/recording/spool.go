@@ -38,6 +38,8 @@ const (
 	clearedPrefix = "."
 )
 
+var errStoreEmptied = errors.New("the store no longer has what was put there")
+
 // Whole describes a recording that has ended, and all of which is in the store.
 type Whole struct {
 	Stream   media.StreamID
@@ -129,7 +131,7 @@ func (r *Recorder) copyAll(ctx context.Context, mayGoOn func(media.StreamID, tim
 			if err == nil {
 				whole, err = r.conclude(ctx, f, mayGoOn)
 			}
-			owed := (err != nil || !r.isWritten(id)) && !(ripe{path: f.path, size: f.size}).announced()
+			owed := (err != nil || !r.isWritten(id)) && !f.announced()
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			if owed {
@@ -165,9 +167,11 @@ func (r *Recorder) copyFolder(ctx context.Context, f *spooled) (unsent int64, er
 	if err != nil {
 		return 0, err
 	}
+	shelf := r.shelf(f.id)
+	unchecked := r.checkKept(ctx, f, shelf)
 	f.renewInits(journals)
 	waiting, err := f.unsentMedia()
-	shelf := r.shelf(f.id)
+	err = cmp.Or(err, unchecked)
 	if err == nil && f.stored == nil {
 		f.stored, err = shelf.list(ctx, f.path)
 	}
@@ -194,6 +198,29 @@ func (r *Recorder) copyFolder(ctx context.Context, f *spooled) (unsent int64, er
 	}
 	return unsent, err
 }
+
+// checkKept has all that the spool still holds sent again if the store has lost the folder, or its operator has deleted that.
+// An initialisation section shows it, since those are sent only now and then, and no later segment plays without them.
+func (r *Recorder) checkKept(ctx context.Context, f *spooled, shelf *shelf) error {
+	names := slices.Sorted(maps.Keys(f.sent))
+	i := slices.IndexFunc(names, isInit)
+	if i < 0 || f.announced() {
+		return nil
+	}
+	kept, err := shelf.store.Has(ctx, shelf.prefix+names[i])
+	if err == nil && !kept {
+		clear(f.sent)
+		f.stored, f.ripe = nil, nil
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.countLoss(&r.stats.LostFrames, 1, f.id, errStoreEmptied)
+	}
+	return err
+}
+
+func isInit(name string) bool { return strings.HasPrefix(name, "init-") }
+
+func (f *spooled) announced() bool { return ripe{path: f.path, size: f.size}.announced() }
 
 func (r *Recorder) shelf(id media.StreamID) *shelf {
 	r.mu.Lock()
@@ -231,7 +258,7 @@ func (f *spooled) grownJournals() (map[string][]byte, error) {
 func (f *spooled) renewInits(journals map[string][]byte) {
 	for name := range journals {
 		if f.stored[name] == 0 {
-			maps.DeleteFunc(f.sent, func(file string, _ uint32) bool { return strings.HasPrefix(file, "init-") })
+			maps.DeleteFunc(f.sent, func(file string, _ uint32) bool { return isInit(file) })
 		}
 	}
 }
@@ -321,7 +348,7 @@ func (r *Recorder) complete(ctx context.Context, f *spooled) (*ripe, error) {
 		return nil, err
 	}
 	done := &ripe{path: f.path, size: f.size}
-	whole, err := r.Read(f.id)
+	whole, err := r.readAfresh(ctx, f)
 	if err != nil {
 		return nil, err
 	} else if whole.Empty() || done.size == 0 { // this packager has added nothing
@@ -337,6 +364,21 @@ func (r *Recorder) complete(ctx context.Context, f *spooled) (*ripe, error) {
 	}
 	done.Whole = Whole{f.id, whole.path(""), whole.End(), whole.Length(), len(whole.ExportedHoles(hls.Opus))}
 	return done, nil
+}
+
+// readAfresh returns a recording as the store has it now, and has the plain playlists say the same.
+func (r *Recorder) readAfresh(ctx context.Context, f *spooled) (*Recording, error) {
+	whole, err := r.Read(f.id)
+	if err == nil {
+		err = whole.probe(ctx)
+	}
+	if err == nil {
+		err = r.onWriter(ctx, f.id, (*folder).refresh)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.Read(f.id)
 }
 
 func (w ripe) announced() bool {
