@@ -206,6 +206,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [The scenarios that the second sweep left open](third-sweep.md)
 - [The event and the breadth test at 400,000 viewers, with backups](four-hundred-thousand.md)
 - [The event, the breadth test and a lost zone, on many machines](half-a-million.md)
+- [Where the event's time goes](where-the-time-goes.md)
 - [A late renewal is nudged](nudges.md)
 - [The outside check](outside-check.md)
 - [The figures of 0.7.0, run by run](final-figures.md)
