@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -10,9 +11,13 @@ import (
 	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/audience"
+	"spillway.example/spillway/internal/ops/sessionlog"
+	"spillway.example/spillway/internal/ops/signoffs"
 	"spillway.example/spillway/internal/ops/usage"
+	"spillway.example/spillway/internal/origin"
 )
 
 // A node's metrics have the viewers of its namedBroadcasts largest broadcasts, and all figures of the detailedBroadcasts largest.
@@ -24,8 +29,8 @@ type counting struct {
 	register    audience.Register
 	collector   *admin.Collector
 	usage       *replica.Set[usage.Entry]
-	usageDamage string      // what was wrong with its file at the start
-	sessionLog  *sessionLog // nil without --session-log
+	usageDamage string          // what was wrong with its file at the start
+	sessionLog  *sessionlog.Log // nil without --session-log
 }
 
 func (n *Node) peers() peers.Peers {
@@ -40,6 +45,28 @@ func (n *Node) startCounting() error {
 	n.register.Node, n.collector = n.plan.Name, admin.NewCollector(n.peers(), &n.register, n.usage)
 	n.register.Revoked = func(holder signal.Holder) bool { return n.verifier().CheckHolder(holder) != nil }
 	return n.openSessionLog()
+}
+
+func (n *Node) openSessionLog() (err error) {
+	if n.plan.SessionLog == "" {
+		return nil
+	}
+	if n.sessionLog, err = sessionlog.Open(n.plan.SessionLog, n.log); err != nil {
+		return fmt.Errorf("--session-log: %w", err)
+	}
+	n.register.Ended = n.sessionLog.Add
+	n.onClose(n.sessionLog.Flush)
+	return nil
+}
+
+func (n *Node) acceptSignOffs() error {
+	n.signOffs = signoffs.Open(n.peers(), func() map[media.StreamID]origin.SignOff {
+		if n.origin == nil {
+			return nil
+		}
+		return n.origin.Stats().SignOffs
+	})
+	return nil
 }
 
 // startCollecting has an origin add up the fleet's counts. Any other node may have to keep a copy of them.

@@ -26,7 +26,7 @@ func (n *Node) startBackups() {
 	var view *fleet.View
 	var others []backup.Member
 	n.backups = backup.New(backup.Config{
-		Self: describe(n.self, false), ZoneOnly: n.plan.ZoneOnly, Homes: &n.homes, Host: n.machine.Host, Log: n.log,
+		Self: describe(n.self, false), ZoneOnly: n.plan.ZoneOnly, Homes: n.survey, Host: n.machine.Host, Log: n.log,
 		Members: func() []backup.Member {
 			if latest := n.fleet.View(); latest != view {
 				view, others = latest, nil

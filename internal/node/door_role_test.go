@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/survey"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/sim/virtual"
 )
@@ -43,7 +44,7 @@ func TestDoorsApartCarryNoMediaAndNameNoEdge(t *testing.T) {
 		c.expect(c.do(http.MethodGet, "http://"+door.plan.admin.String()+"/metrics", ""), 200, "")
 
 		relay.Close()
-		time.Sleep(2 * remoteLoadLife)
+		time.Sleep(2 * survey.RemoteLoadLife)
 		c.eventually("the door hears of the edges from the origin", func() bool { return door.state() == status.Ready && len(door.hints()) == 2 })
 		origin.Close()
 		c.eventually("the door is unfed", func() bool { return door.state() == status.Unfed })

@@ -40,7 +40,7 @@ func (n *Node) Drain() <-chan struct{} {
 			defer close(n.drain.done)
 			ctx, cancel := context.WithTimeout(context.Background(), drainWithin)
 			defer cancel()
-			n.permits.PrepareToLeave(mono.Now())
+			n.voting.Permits.PrepareToLeave(mono.Now())
 			var leaving sync.WaitGroup
 			defer leaving.Wait()
 			leaving.Go(func() { n.revocations.Leave(ctx) })
@@ -49,7 +49,7 @@ func (n *Node) Drain() <-chan struct{} {
 				err = errors.Join(err, n.packager.Drain(ctx))
 			}
 			n.handOverCounts()
-			n.awaitVoters(ctx)
+			n.voting.AwaitOthers(ctx)
 			if n.edge != nil {
 				n.endpoint.Linger(ctx)
 			}
@@ -68,7 +68,7 @@ func (n *Node) handOverCounts() {
 	ctx, cancel := context.WithTimeout(context.Background(), countsWithin)
 	defer cancel()
 	var signOffs sync.WaitGroup
-	signOffs.Go(func() { n.handOverSignOffs(ctx) })
+	signOffs.Go(func() { n.signOffs.HandOver(ctx) })
 	if err := n.collector.HandOver(ctx); err != nil {
 		n.log.Warn("the audience's latest counts were not handed over", "error", err)
 	}

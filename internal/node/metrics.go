@@ -60,8 +60,8 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 	s.refusals("sender_refusals_total", "Senders' offers that this front door refused.", n.door.SenderRefusals())
 	s.broadcasts(n.register.Counts(mono.Now()), n.edge != nil)
 	s.peaks(n.collector.Own(audience.Query{}))
-	s.counter("session_log_lost_lines_total", "Lines of the session log that could not be written.", n.sessionLog.lost())
-	for stream, at := range n.signOffs() {
+	s.counter("session_log_lost_lines_total", "Lines of the session log that could not be written.", n.sessionLog.Lost())
+	for stream, at := range n.signOffs.All() {
 		s.with("stream", stream).gauge("stream_ended_timestamp_seconds", "When its sender ended it on purpose, if that was in the last two minutes.", float64(at)/1000)
 	}
 	var links udp.Stats

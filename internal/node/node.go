@@ -31,12 +31,14 @@ import (
 	"spillway.example/spillway/internal/control/seals"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/tether"
 	"spillway.example/spillway/internal/control/turnrelay"
+	"spillway.example/spillway/internal/control/voting"
 	"spillway.example/spillway/internal/ops/gateways"
 	"spillway.example/spillway/internal/ops/hostcheck"
 	"spillway.example/spillway/internal/ops/orders"
+	"spillway.example/spillway/internal/ops/signoffs"
 	"spillway.example/spillway/internal/ops/webhook"
-	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/rtc/gcm"
 	"spillway.example/spillway/internal/rtc/xdp"
 )
@@ -56,12 +58,12 @@ type Node struct {
 	fleet       *fleet.Fleet
 	protocol    *protocol.Agreement
 	calls       *rpc.Endpoint
-	permits     *permit.Peer
+	voting      *voting.Service
 	revocations *revocation.Service
 	seals       *seals.Keys
 	tokenKeys   *jwks.Set // nil without --token-keys
 	messages    *messages.Service
-	inherited   inheritedSignOffs
+	signOffs    *signoffs.Book
 	savedOrders *replica.Set[orders.Order]
 	tls         *tls.Config      // the door's; nil without HTTPS
 	relay       *turnrelay.Relay // nil unless the door has one
@@ -79,10 +81,9 @@ type Node struct {
 	files  []*reloadable
 	advice []string // from the host check
 
-	queueDrops  hostcheck.QueueDrops
-	card        hostcheck.Card
-	rings       *xdp.Card // nil without --xdp
-	remoteLoads remoteLoads
+	queueDrops hostcheck.QueueDrops
+	card       hostcheck.Card
+	rings      *xdp.Card // nil without --xdp
 
 	failed  chan error
 	closers []func()       // run last first
@@ -170,7 +171,7 @@ func (n *Node) join() (err error) {
 	}
 	n.fleet, err = fleet.Join(fleet.Config{
 		Self: n.self, Listen: p.gossip, Advertise: p.gossipAdvertise, Seeds: p.seeds, Voters: p.voters, Ring: n.ring, Transport: n.machine.Gossip,
-		Protocol: n.protocol, Witness: witness{n}, Log: n.log,
+		Protocol: n.protocol, Witness: tether.Witness{Calls: n.calls, Address: n.callAddress}, Log: n.log,
 	})
 	if err != nil {
 		return fmt.Errorf("--gossip: %w", err)
@@ -228,7 +229,7 @@ func (n *Node) serve() error {
 	}
 	n.door = frontdoor.New(frontdoor.Config{
 		Name: p.Name, Zone: p.Zone, ZoneOnly: p.ZoneOnly, URL: n.self.URL, Proxied: p.URL != "", Joins: n.joins, Tokens: tokens, Public: p.Public, ICEServers: p.iceServers, Relays: n.relay != nil,
-		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Homes: n.homes.sample, Unaccounted: n.unaccounted, FedAt: n.loads().FedAt, Draining: n.drain.begun.Load, Log: n.log,
+		Calls: n.calls, Members: n.fleet.View, Parted: n.fleet.Parted, Hints: n.hints, Homes: n.survey.SomeHomes, Unaccounted: n.unaccounted, FedAt: n.survey.Loads().FedAt, Draining: n.drain.begun.Load, Log: n.log,
 		HasFleetsSecret: n.fleet.HasFleetsSecret, MayLackMembers: n.mayLackMembers, Cores: n.machine.Host.Cores(), Packager: n.hlsHandler(), Messages: n.messages, Reports: &n.register, Feeds: &n.feeds,
 		Refused: func(broadcast string, reason signal.Reason) { n.register.Refuse(mono.Now(), broadcast, reason) },
 	})

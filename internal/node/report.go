@@ -6,9 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/voting"
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/admin"
@@ -36,7 +38,7 @@ func (n *Node) servesOnlyByItsDoor() bool {
 
 // fed reports whether the node has its place in the trees that carry media and loads.
 func (n *Node) fed() bool {
-	return !slices.ContainsFunc(n.trees, func(tree *cascade.Node) bool { return !tree.Ready() || tree.Warming() }) && n.loads().Ready()
+	return !slices.ContainsFunc(n.trees, func(tree *cascade.Node) bool { return !tree.Ready() || tree.Warming() }) && n.survey.Loads().Ready()
 }
 
 // report describes the node for the fleet view.
@@ -44,9 +46,11 @@ func (n *Node) report() status.Node {
 	report := admin.BlankReport(n.self, n.state())
 	report.ProtocolInUse = n.ProtocolInUse()
 	report.Warnings = append(report.Warnings, n.advice...)
-	report.Warnings = append(report.Warnings, n.votingWarnings()...)
+	if n.origin != nil && mono.Now().Sub(n.startedAt) >= voting.SettleWithin {
+		report.Warnings = append(report.Warnings, n.voting.Warnings()...)
+	}
 	report.Warnings = append(report.Warnings, n.recordingWarnings()...)
-	report.Warnings = append(report.Warnings, slices.Concat(n.sessionLog.warnings(), n.revocationWarnings(), n.webhookWarnings(), n.messageWarnings())...)
+	report.Warnings = append(report.Warnings, slices.Concat(n.sessionLog.Warnings(), n.revocationWarnings(), n.webhookWarnings(), n.messageWarnings())...)
 	report.Warnings = slices.Concat(report.Warnings, n.certificateWarnings(), n.relayWarnings(), n.hlsAddressWarnings(), n.usageWarnings())
 	report.Revocations = n.describeRevocations()
 	report.StrandedByRestart = (!n.plan.NoDoor || n.fleet.Voters().Self() >= 0) && n.revocations.StrandedByRestart()

@@ -5,17 +5,17 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade"
-	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/survey"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/edge/backup"
 	"spillway.example/spillway/internal/edge/source"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/origin"
 	"spillway.example/spillway/internal/packager"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -28,8 +28,7 @@ type roles struct {
 	edge     *edge.Edge
 	packager *packager.Packager
 	backups  *backup.Service // on every node, as an arbiter at least
-	homes    homes
-	census   atomic.Pointer[affinity.Census] // nil while the fleet has few streams
+	survey   *survey.Survey
 	// trees are the node's places in the cascade, highest first: an edge beside
 	// an origin or a relay is a child like any other.
 	trees []*cascade.Node
@@ -39,11 +38,17 @@ type roles struct {
 // to spare the kernel shares the cores out, far sooner than Go would.
 const spareThreads = 2
 
-func (r *roles) lowest() *cascade.Node { return r.trees[len(r.trees)-1] }
+// lowest returns the node's last place in the cascade, or nil if it is only a door.
+func (r *roles) lowest() *cascade.Node {
+	if len(r.trees) == 0 {
+		return nil
+	}
+	return r.trees[len(r.trees)-1]
+}
 
 func (n *Node) startRoles() (err error) {
 	p := n.plan
-	n.homes.node = n
+	n.survey = &survey.Survey{Peers: n.peers(), Zone: p.Zone, StartedAt: n.startedAt, Draining: n.drain.begun.Load, Tree: n.lowest}
 	n.startBackups()
 	if p.has(fleet.Origin) || p.has(fleet.Edge) {
 		n.endpoint, err = transport.Listen(transport.Config{
@@ -92,7 +97,7 @@ func (n *Node) startRole(role fleet.Role) error {
 		WallClock: func() time.Time { return time.Now().Add(p.ClockOffset) },
 	}
 	if len(n.trees) == 0 {
-		config.Socket, config.Census = n.listeners.links, n.census.Store
+		config.Socket, config.Census = n.listeners.links, n.survey.Census.Store
 	}
 	if role == fleet.Edge {
 		n.edge = edge.New(n.withBackups(edge.Config{Endpoint: n.endpoint, Seats: n.seatsFor(n.endpoint.Shards()), Bitrate: p.MaxMbit * 1e6, Packets: p.MaxPackets, NoDoor: p.NoDoor, SeatBitrate: p.seatBitrate(), LowersWhenFull: p.lowersWhenFull(), Joins: n.joins, Register: &n.register, RotatedWithin: n.ring.RetiredWithin, OlderNodes: n.hasOlderNodes, Log: n.log}))
@@ -110,7 +115,7 @@ func (n *Node) startRole(role fleet.Role) error {
 	n.onClose(func() { tree.Close() })
 	switch role {
 	case fleet.Origin:
-		n.origin = origin.New(origin.Config{Endpoint: n.endpoint, Cascade: tree, Host: config.Host, Permits: n.permits, Log: n.log})
+		n.origin = origin.New(origin.Config{Endpoint: n.endpoint, Cascade: tree, Host: config.Host, Permits: n.voting.Permits, Log: n.log})
 	case fleet.Edge:
 		n.edge.Attach(tree)
 		n.endpoint.SetChore(tree.Pump)
@@ -158,3 +163,14 @@ func (n *Node) parents() (peers []cascade.Peer) {
 	}
 	return peers
 }
+
+// Carried returns the streams whose media reaches the node's lowest role.
+func (n *Node) Carried() (streams []media.StreamID) {
+	for _, stream := range n.lowest().Streams() {
+		streams = append(streams, stream.ID)
+	}
+	return streams
+}
+
+// HasManyStreams reports whether the fleet is selective.
+func (n *Node) HasManyStreams() bool { return n.survey.Census.Load() != nil }

@@ -13,7 +13,7 @@ import (
 
 // hints returns the tree's sample of edges, and this node's own load if it is one.
 func (n *Node) hints() []placement.Candidate {
-	sample := n.loads().Edges()
+	sample := n.survey.Loads().Edges()
 	candidates := make([]placement.Candidate, 0, len(sample)+1)
 	if n.edge != nil {
 		load := n.edge.Load()
@@ -31,7 +31,7 @@ func (n *Node) hints() []placement.Candidate {
 // unaccounted reports whether an edge might be serving although the tree does not tell of it. While this node
 // is fed none is, since all that could serve hang from the same origins. Nor is one that was gone before then.
 func (n *Node) unaccounted(edge string) bool {
-	tree := n.loads()
+	tree := n.survey.Loads()
 	if tree.Ready() && len(tree.Edges()) > 0 {
 		return false
 	}

@@ -77,8 +77,7 @@ func waitFor(group *sync.WaitGroup, limit time.Duration) (ended bool) {
 
 // runUntilClosed runs a loop, which must end soon after its context. Close awaits it, so it may write to the state directory.
 func (n *Node) runUntilClosed(run func(context.Context)) {
-	ctx, cancel := context.WithCancel(context.Background())
-	n.onClose(cancel)
+	ctx := n.life()
 	n.writers.Go(func() { run(ctx) })
 }
 

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/control/voting"
 	"spillway.example/spillway/internal/origin/permit"
 	"spillway.example/spillway/internal/sim/virtual"
 )
@@ -25,7 +26,7 @@ func (c *cluster) addVoters(count int) {
 	for i, address := range voters {
 		c.add(fmt.Sprint("node-", i), "origin,edge", func(config *Config) { config.Gossip, config.Voters, config.Join = address, voters, voters[:1] })
 	}
-	time.Sleep(votersSettleWithin)
+	time.Sleep(voting.SettleWithin)
 }
 
 func (c *cluster) expectVotingWarning(n *Node, want string) {
@@ -114,7 +115,7 @@ func TestOriginsThatVoteUnderDifferentListsAskNobody(t *testing.T) {
 		edge := localConfig("edge", "edge")
 		edge.Join = []string{a.fleet.Addr(), b.fleet.Addr()}
 		c.start(edge)
-		time.Sleep(votersSettleWithin)
+		time.Sleep(voting.SettleWithin)
 		if c.isAsked(a, "game", client.PublishOptions{}) {
 			t.Error("it has asked")
 		}
