@@ -121,7 +121,7 @@ func (v *viewer) endVisit(now mono.Time) (settle func(migrated bool)) {
 		detail.End = audience.EdgeFailed
 	case v.departure.hadRoom && v.session.PeerLeft(): // as our clients do once their next session plays
 		detail.End = audience.Moved
-	case v.Departing() && v.seating.seated.Load(): // one without a seat had fallen silent already
+	case v.departure.stage == told && v.seating.seated.Load(): // one without a seat had fallen silent already
 		detail.End = audience.Closed
 	case v.visit.superseded.Load() && v.seating.seat.holders.Load() > 1:
 		detail.End = audience.Replaced

@@ -35,7 +35,7 @@ func (v *viewer) introduce(grant *signal.Grant) {
 func (v *viewer) Seated() bool { return v.seating.seated.Load() }
 
 // Departing implements cover.Session.
-func (v *viewer) Departing() bool { return v.departure.stage == told }
+func (v *viewer) Departing() bool { return v.departure.stage != staying }
 
 // OwesCheck implements cover.Session.
 func (v *viewer) OwesCheck() bool { return v.checks.Awaited() }

@@ -24,6 +24,7 @@ type departureStage uint8
 
 const (
 	staying         departureStage = iota
+	dismissing                     // its backups have yet to confirm that they will not take it over
 	awaitingPicture                // it is to be told with its next picture
 	told
 )
@@ -47,7 +48,7 @@ type departure struct {
 func (v *viewer) departSoon(now mono.Time) {
 	if !v.client.overlaps || !v.sender.SendsVideo(now) || v.sender.SendsAudio(now) {
 		v.depart(now)
-	} else if v.departure.stage == staying {
+	} else if v.departure.stage < awaitingPicture && v.dismissBackups() {
 		v.departure.stage = awaitingPicture
 		v.sender.BeforeEachFrame(v.depart)
 	}
@@ -62,14 +63,21 @@ func (v *viewer) departAnew(now mono.Time) {
 // depart tells the viewer where another edge is to take over.
 func (v *viewer) depart(now mono.Time) {
 	d := &v.departure
-	if d.stage == told {
+	if d.stage == told || !v.dismissBackups() {
 		return
 	}
 	d.stage, d.leaveBy, d.hadRoom = told, now.Add(drainLimit), v.edge.seekers.room.Load() > 0
-	v.cover.Dismiss() // a backup would go on past that point, and repeat what the next session brings
 	if hasAudio := v.sender.StopAtKeyframe(v.client.overlaps); hasAudio && v.client.overlaps {
 		d.soundUntil = now.Add(drainOverlap)
 	}
+}
+
+// dismissBackups reports whether the viewer may be told where this session ends. A backup would go on past that point, and repeat
+// what the next session brings. So a viewer whose sessions overlap is told only once no backup can take this one over.
+func (v *viewer) dismissBackups() bool {
+	v.departure.stage = max(v.departure.stage, dismissing)
+	v.cover.Dismiss()
+	return !v.client.overlaps || !v.cover.MayMigrate()
 }
 
 // hasLeft reports whether a departing viewer has had all that is ours to send.

@@ -98,10 +98,10 @@ func (v *viewer) relieveEdge(now mono.Time, needs backup.Outlook) {
 func (v *viewer) evacuate(now mono.Time) { v.relieveEdge(now, backup.LowestLayers) }
 
 // departIfDue carries out a hand-over if one of the viewer's pictures has just moved. Only that can carry the news in time.
-// It also ends a drain's wait for a picture that does not come.
+// It also goes on with a departure that waits for its backups, or for a picture that does not come.
 func (v *viewer) departIfDue(now mono.Time) {
-	if v.departure.stage == awaitingPicture {
-		v.drain(now)
+	if stage := v.departure.stage; stage == dismissing || stage == awaitingPicture {
+		v.departSoon(now)
 	}
 	if v.Departing() || mono.Time(v.departure.askedUntil.Load()) <= now {
 		return

@@ -13,6 +13,8 @@ var errPathBooked = &signal.Refusal{Reason: signal.Queued, Limit: signal.Joins, 
 
 var errAwaitsTurn = &signal.Refusal{Reason: signal.Queued, Limit: signal.Joins, Detail: "the edge is taking other sessions over as fast as its path allows"}
 
+var errUnproven = &signal.Refusal{Reason: signal.Queued, Limit: signal.Joins, Detail: "the edge's path is not yet known to carry more"}
+
 // migrationBurst is how much unused time migrations may make up for. Those that wait are tried about that often.
 const migrationBurst = 50 * time.Millisecond
 
@@ -34,15 +36,17 @@ func (l *ledger) admits(moved bool) bool {
 
 // admitMigration returns why a session may not be taken over now, or else uses up a turn. Beyond what the path is known
 // to carry, a viewer is admitted as its offer would be, so that the guard has time to find a limit: one in each offerGap.
-// One that will make that offer by itself is left to.
+// One that will make that offer by itself waits meanwhile for the path to prove itself.
 func (l *ledger) admitMigration(now mono.Time, asksAgain bool, offerGap time.Duration) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	gap := l.spare.MigrationGap
 	switch {
 	case l.spare.AdmitsMigration(l.booked):
-	case asksAgain || !l.spare.Admits(true, l.booked):
+	case !l.spare.Admits(true, l.booked):
 		return errPathBooked
+	case asksAgain:
+		return errUnproven
 	default:
 		gap = max(gap, offerGap)
 	}

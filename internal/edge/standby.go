@@ -89,7 +89,7 @@ func (s standby) TakeOver(m backup.Migration) error {
 		notYet = backup.ErrNoTurnYet
 	}
 	switch own := s.viewing.Offer.Overlaps; {
-	case own && (hasRoom || m.HasTaker):
+	case own && (hasRoom || m.HasTaker || errors.Is(err, errUnproven)):
 		patience = ownTurnWait
 	case own:
 		patience = ownRoomWait

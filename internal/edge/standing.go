@@ -98,8 +98,9 @@ func (e *Edge) reviewStanding(now mono.Time) {
 	e.SavesKeyframes.Store(verdict.SavesKeyframes)
 	e.backups.Owner().SetHurried(verdict.SavesKeyframes || verdict.Standing == signal.Degraded)
 	report := healthReport{signal.Health{Standing: verdict.Standing, Watching: counts.Watching, Troubled: counts.Troubled, Size: e.seats}, verdict.Allowance}
+	report.CutOff = balance.IsCutOff(edges, e.backups.Answering())
 	report.Welcomes, report.Settled = s.host.Step(now, self.Load, balance.Condition{
-		Flawed: stalled || verdict.Standing == signal.Suspect || verdict.Standing == signal.Degraded || e.lastChoice(now),
+		Flawed: stalled || report.CutOff || verdict.Standing == signal.Suspect || verdict.Standing == signal.Degraded || e.lastChoice(now),
 		Busy:   max(decided.PathBusy, decided.ProcessorBusy), Joins: decided.Joins, Allowance: verdict.Allowance,
 	})
 	if was := s.report.Swap(&report); was.Standing != report.Standing {

@@ -46,12 +46,7 @@ func edgeLosesItsCalls(w *world) {
 		time.Sleep(time.Millisecond)
 	}
 	began := now()
-	isUDP := false // the network asks Dropped just before Lost, and only of UDP
-	w.network.Dropped = func(_, _ netip.AddrPort) bool { isUDP = true; return false }
-	w.network.Lost = func(from, to *simnet.Machine) bool {
-		defer func() { isUDP = false }()
-		return !isUDP && (from == edge.machine || to == edge.machine) && from.Addr().As4()[0] == to.Addr().As4()[0]
-	}
+	w.cutCalls(edge)
 	time.Sleep(5 * time.Second)
 	w.expectNoOffers(crowd, began)
 }

@@ -326,7 +326,7 @@ func (l *Load) code(c *framing.Coder) {
 	framing.Number(c, &l.Health.Troubled)
 	framing.Number(c, &l.Health.Size)
 	framing.Number(c, &l.Health.Welcomes)
-	c.Flags(&l.Health.Settled)
+	c.Flags(&l.Health.Settled, &l.Health.CutOff)
 	c.Unknown(&l.Unknown)
 }
 

@@ -9,6 +9,7 @@ type Health struct {
 	Size     int  // its seats, whatever its strain
 	Welcomes int  // how many viewers who are playing elsewhere it would take in the next few seconds
 	Settled  bool // it has been in service for a while, so viewers may be moved to it without need
+	CutOff   bool `codec:",omitempty"` // it has its feed, but its calls to most other edges go unanswered
 }
 
 // Standing says how an edge's viewers fare against those of its peers. Nodes send each other these numbers.

@@ -44,6 +44,14 @@ func (s *Service) Expected() int {
 	return s.backup.Expected()
 }
 
+// Answering returns, for each node that the edge calls, whether it answers. The Service may be nil, and nobody may change the result.
+func (s *Service) Answering() map[string]bool {
+	if s == nil || s.answering.Load() == nil {
+		return nil
+	}
+	return *s.answering.Load()
+}
+
 // AwaitMigration returns once a session is neither on its way from this edge to another, nor waiting for its seat here.
 // Meanwhile no edge would find it, although it lives. It returns ErrElsewhere if this edge could yet take the session over.
 func (s *Service) AwaitMigration(ctx context.Context, session string) error {

@@ -49,6 +49,7 @@ type Service struct {
 	stop   context.CancelFunc
 
 	takenOver atomic.Int64
+	answering atomic.Pointer[map[string]bool] // as of the last review
 
 	loop    *loop.Loop // whose lock guards the rest
 	owner   *owner.Owner
@@ -124,6 +125,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 	s.owner.RestoreBackups(now)
 	s.backup.ReviewArbiters()
 	s.owner.ReviewPacts(now)
+	s.answering.Store(new(s.peers.Answering()))
 	s.peers.ReviewAt = now.NextBeat(budget.ReviewInterval)
 	return s.peers.ReviewAt
 }

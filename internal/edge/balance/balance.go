@@ -5,6 +5,7 @@ package balance
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -32,11 +33,15 @@ type Mover struct {
 }
 
 // Rest puts all moves off for a while. During a failover the doors and the edges have more pressing joins to make.
-func (m *Mover) Rest(now mono.Time) { m.restUntil = now.Add(span) }
+func (m *Mover) Rest(now mono.Time) { m.restUntil = max(m.restUntil, now.Add(span)) }
 
 // Step takes the number of viewers who could move, by their home zone, and returns how many of each should now.
 // Those whose home is the edge's own zone move to even the load out, unless the fleet packs audiences onto few edges.
 func (m *Mover) Step(now mono.Time, self outlier.Edge, movable map[string]int, edges []outlier.Edge, others signal.Totals, packs bool) (moves map[string]int) {
+	// A viewer who is sent away may ask the door of an edge that is cut off. That can seat it only there, and without backups.
+	if self.Health.CutOff || slices.ContainsFunc(edges, func(e outlier.Edge) bool { return e.Zone == self.Zone && e.Health.CutOff }) {
+		m.restUntil = now.Add(CalmFor)
+	}
 	elapsed := min(now.Sub(m.steppedAt), span).Seconds() / span.Seconds()
 	earned := map[string]float64{}
 	moves = map[string]int{}

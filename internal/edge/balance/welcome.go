@@ -5,6 +5,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/edge/outlier"
 )
 
 const (
@@ -18,10 +19,24 @@ const (
 
 // Condition is what an edge knows of itself beyond its load.
 type Condition struct {
-	Flawed    bool    // it has just stood still, or doors are to avoid it
+	Flawed    bool    // it has just stood still, is cut off, or doors are to avoid it
 	Busy      float64 // the share of its scarcest resource that its viewers want
 	Joins     float64 // a second that it can afford; zero if there is no limit
 	Allowance int     // the most viewers that it should have
+}
+
+// IsCutOff reports whether an edge's calls to most others fail, although their loads show that they are alive.
+// It takes those loads, and whether each node that the edge calls answers.
+func IsCutOff(edges []outlier.Edge, answering map[string]bool) bool {
+	majority := 0
+	for _, e := range edges {
+		if answers, called := answering[e.Name]; answers {
+			majority--
+		} else if called && !e.Closed {
+			majority++
+		}
+	}
+	return majority > 0
 }
 
 // Host decides how many viewers one edge takes from others without need.

@@ -55,7 +55,7 @@ type Shared struct {
 type Session interface {
 	// Seated reports whether it holds a seat.
 	Seated() bool
-	// Departing reports whether its viewer has been told to move by itself.
+	// Departing reports whether its viewer is to move by itself.
 	Departing() bool
 	// OwesCheck reports whether its viewer is silent, and has yet to answer a check.
 	OwesCheck() bool
@@ -259,6 +259,9 @@ func (c *Cover) waitsInVain(now mono.Time) bool {
 
 // Dismiss tells the backups that the session is ending, which cannot be undone.
 func (c *Cover) Dismiss() { c.backups.Dismiss() }
+
+// MayMigrate reports whether a backup could still take the session over. After Dismiss, that ends once they have all confirmed it.
+func (c *Cover) MayMigrate() bool { return c.backups.Bound(c.flagStage == flagUp) }
 
 // Close tells the backups that the session is over, unless it goes on at one of them. It calls settle, perhaps later and on another goroutine,
 // with whether one does. If the session has been revoked or abandoned, its end is known already.

@@ -59,6 +59,17 @@ func (s *Set) Find(name string) *Peer { return s.byName[name] }
 // All yields the peers in no order.
 func (s *Set) All() iter.Seq[*Peer] { return maps.Values(s.byName) }
 
+// Answering returns, for each peer that is being called, whether it answered the latest call.
+func (s *Set) Answering() map[string]bool {
+	answering := map[string]bool{}
+	for name, p := range s.byName {
+		if p.Health != Untried {
+			answering[name] = p.Health == Up
+		}
+	}
+	return answering
+}
+
 // Unread reports whether the members have changed since the last Read.
 func (s *Set) Unread() bool { return !slices.Equal(s.latest(), s.members) }
 
