@@ -35,7 +35,7 @@ type entry struct {
 	Edge
 	parted  string    // as in wire.Load
 	lot     uint32    // a random number that breaks ties, differently on each node, and orders the turns
-	belowAt mono.Time // when a child last spoke of it
+	belowAt mono.Time // At, by the children's word alone
 }
 
 // Table is what one node knows of the edges.
@@ -44,9 +44,9 @@ type Table struct {
 	random  *rand.Rand
 	entries []*entry // emptiest first, as of the last round
 	byName  map[string]*entry
-	samples map[string][]wire.Load // this round's, by the receiver's zone
-	pools   map[string]*pool       // likewise
-	turns   map[audience]uint32    // the lot at which each one's next sample goes on
+	samples map[string]*Sample  // this round's, by the receiver's zone
+	pools   map[string]*pool    // likewise
+	turns   map[audience]uint32 // the lot at which each one's next sample goes on
 	sums    sums
 	lapses  lapses
 }
@@ -54,7 +54,7 @@ type Table struct {
 // NewTable returns an empty table.
 func NewTable(self topology.Peer, random *rand.Rand) *Table {
 	return &Table{
-		self: self, random: random, byName: map[string]*entry{}, samples: map[string][]wire.Load{}, turns: map[audience]uint32{}, pools: map[string]*pool{},
+		self: self, random: random, byName: map[string]*entry{}, samples: map[string]*Sample{}, turns: map[audience]uint32{}, pools: map[string]*pool{},
 		sums: sums{below: map[part]datedTotal{}, fedRelays: map[part]mono.Time{}, above: map[string]datedTotal{}, peaks: map[string]datedTotal{}},
 	}
 }
@@ -67,11 +67,12 @@ func (t *Table) Merge(sentAt mono.Time, list []wire.Load, fromChild bool) {
 			e = &entry{lot: t.random.Uint32()}
 			t.entries, t.byName[load.Name] = append(t.entries, e), e
 		}
-		if measuredAt := sentAt.Add(-load.Age); measuredAt > e.At {
+		measuredAt := sentAt.Add(-load.Age)
+		if measuredAt > e.At {
 			e.Edge, e.parted = Edge{Name: load.Name, Zone: load.Zone, Load: load.Load, At: measuredAt}, load.Parted
 		}
 		if fromChild {
-			e.belowAt = sentAt
+			e.belowAt = max(e.belowAt, measuredAt)
 		}
 	}
 }

@@ -23,6 +23,23 @@ const (
 	shortNear, shortFar = 5, 2
 )
 
+// Sample is some loads that are sent until the next round.
+type Sample struct {
+	Loads  []wire.Load
+	AgedAt mono.Time // when their ages were true
+}
+
+// At returns the loads with the ages that they have by now. A receiver would otherwise date them too late, and take a dead edge for alive.
+func (s *Sample) At(now mono.Time) []wire.Load {
+	if elapsed := now.Sub(s.AgedAt); elapsed > 0 {
+		s.Loads, s.AgedAt = slices.Clone(s.Loads), now
+		for i := range s.Loads {
+			s.Loads[i].Age += elapsed
+		}
+	}
+	return s.Loads
+}
+
 // audience is whom a full sample is for: the parents, or the children in one zone.
 type audience struct {
 	up   bool
@@ -60,15 +77,20 @@ func (t *Table) ForChild(now mono.Time, zone string, tier topology.Tier) ([]wire
 		return t.shortSample(now, t.pools[zone]), t.sums.fleet
 	}
 	if t.samples[zone] == nil {
-		t.samples[zone] = t.fullSample(now, audience{zone: zone}, t.pools[zone])
+		t.samples[zone] = &Sample{t.fullSample(now, audience{zone: zone}, t.pools[zone]), now}
 	}
-	return t.samples[zone], t.sums.fleet
+	return t.samples[zone].At(now), t.sums.fleet
 }
 
 // ForParents returns the next sample of the edges below a relay, and their totals.
-func (t *Table) ForParents(now mono.Time) ([]wire.Load, signal.Totals) {
+// The loads are dated by the children's word. One that went back up with a parent's date would gain the errors of two links in each round.
+func (t *Table) ForParents(now mono.Time) (Sample, signal.Totals) {
 	below := slices.DeleteFunc(slices.Clone(t.entries), func(e *entry) bool { return now.Sub(e.belowAt) > Life })
-	return t.fullSample(now, audience{up: true, zone: t.self.Zone}, newPool(t.self.Zone, below)), t.sums.subtree
+	sample := t.fullSample(now, audience{up: true, zone: t.self.Zone}, newPool(t.self.Zone, below))
+	for i := range sample {
+		sample[i].Age = now.Sub(t.byName[sample[i].Name].belowAt)
+	}
+	return Sample{sample, now}, t.sums.subtree
 }
 
 func (t *Table) fullSample(now mono.Time, to audience, p *pool) []wire.Load {

@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/health"
 	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/cascade/loads"
 	"spillway.example/spillway/internal/cascade/topology"
 	"spillway.example/spillway/internal/cascade/upstream"
 	"spillway.example/spillway/internal/cascade/wire"
@@ -23,7 +24,7 @@ type receiver struct {
 	parents  *upstream.Parents
 	monitor  *health.Monitor
 	arbiter  *election.Arbiter
-	loadsUp  []wire.Load   // for this round's reports
+	loadsUp  loads.Sample  // for this round's reports
 	totalsUp signal.Totals // likewise
 	common   *commonReport // nil until the first report of a tick needs it
 	role     role
@@ -149,7 +150,7 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 		report.Streams = r.common.score
 	}
 	if !report.Brief {
-		report.Loads, report.Served = r.loadsUp, r.monitor.ServedFor(now, to, report.Streams, report.OwnOnly)
+		report.Loads, report.Served = r.loadsUp.At(now), r.monitor.ServedFor(now, to, report.Streams, report.OwnOnly)
 		report.Totals = r.totalsUp
 	}
 	report.Uncounted = report.Active && r.edges.Large() && r.parents.RanksBelow(to)
@@ -296,8 +297,8 @@ func (e *Edge) Lacks(now mono.Time) map[media.StreamID]mono.Time { return e.moni
 func (e *Edge) Tick(now mono.Time) (next mono.Time) {
 	beat, round := e.tickClock(now)
 	if round && !e.seatless {
-		e.loadsUp = []wire.Load{{Name: e.self.Name, Zone: e.self.Zone, Load: e.load, Parted: e.PartedFrom(now)}}
-		e.edges.Merge(now, e.loadsUp, false)
+		e.loadsUp = loads.Sample{Loads: []wire.Load{{Name: e.self.Name, Zone: e.self.Zone, Load: e.load, Parted: e.PartedFrom(now)}}, AgedAt: now}
+		e.edges.Merge(now, e.loadsUp.Loads, false)
 	}
 	if round {
 		e.Note(now, e.edges.NextRound(now), e.standing.LostEdges)

@@ -18,6 +18,8 @@ const (
 	trustReply = 1500 * time.Millisecond
 	// freshHint is how old the hint of a live edge usually is at most, having crossed four links.
 	freshHint = 500 * time.Millisecond
+	// A hint's date is too late by the time for which it lay unread on its way, which is taken to be under dateError.
+	dateError = freshHint / 2
 	// justHeard is how long a node's own word spares it a poll. A crowd at a full fleet would otherwise poll without a pause.
 	justHeard = 50 * time.Millisecond
 	// probeEvery spaces out checks on whether a silent node is back.
@@ -86,7 +88,16 @@ func (e *entry) latest(now mono.Time, candidate Candidate) *signal.Load {
 }
 
 func (e *entry) seemsDead(now mono.Time, candidate Candidate) bool {
-	return e.silent && candidate.At <= min(e.silentSince, now.Add(-freshHint))
+	return e.silent && !e.outlivesSilence(candidate) && now.Sub(candidate.At) >= freshHint
+}
+
+// outlivesSilence reports whether the tree has word of a silent node from after its silence began. A node that refuses
+// connections has most likely stopped, and a crowd finds that out within milliseconds. So its hint must be clearly later.
+func (e *entry) outlivesSilence(candidate Candidate) bool {
+	if e.stopped {
+		return candidate.At > e.silentSince.Add(dateError)
+	}
+	return candidate.At > e.silentSince
 }
 
 // noteSignOfLife lets the silence of a node begin anew if the tree had lost it too, and now has word of it again.
@@ -217,7 +228,7 @@ func (l *ledger) mayOnlyBeSlow(now mono.Time, candidates []Candidate, offer *Off
 			return false
 		}
 		if e.stopped { // the tree is about to show whether it has died, or only rejects this door
-			return c.At <= e.silentSince && !e.seemsDead(now, c) && c.Load != nil && e.hasRoom(now, c.Load, offer)
+			return !e.outlivesSilence(c) && !e.seemsDead(now, c) && c.Load != nil && e.hasRoom(now, c.Load, offer)
 		}
 		if e.noteSignOfLife(now, c); e.wasDead {
 			return false

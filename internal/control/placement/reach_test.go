@@ -89,6 +89,36 @@ func TestCallsThatAreRejectedAtOnceAreNoSignOfDeath(t *testing.T) {
 	})
 }
 
+func TestAStoppedEdgeWhoseLastHintIsDatedLateIsNotTakenForAlive(t *testing.T) {
+	simulate(t, 2, 4, func(t *testing.T, w *world) {
+		seatAll(w.edges[0])
+		door, lastHint := w.door(), mono.Now().Add(190*time.Millisecond)
+		door.config.Candidates = func() []Candidate {
+			now := mono.Now()
+			return []Candidate{{Name: "0", Near: true, Load: &w.edges[0].load, At: now}, {Name: "1", Near: true, Load: &w.edges[1].load, At: min(now, lastHint)}}
+		}
+		door.config.FedAt = mono.Now
+		door.config.Probe = func(_ context.Context, node string) (signal.Load, error) {
+			if node == "1" {
+				return signal.Load{}, syscall.ECONNREFUSED
+			}
+			return w.edges[0].load, nil
+		}
+		for range 10 {
+			_, _, err := door.Place(t.Context(), Offer{Ask: func(_ context.Context, node string) (Reply, error) {
+				if node == "1" {
+					return Reply{}, syscall.ECONNREFUSED
+				}
+				return Reply{Load: w.edges[0].load}, signal.Refuse(signal.Full, "")
+			}})
+			if signal.AsRefusal(err).Reason != signal.Full {
+				t.Fatalf("got %v", err)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+}
+
 func TestACrowdAtADoorThatIsCutOffIsSentOnAtOnceUntilTheCutHeals(t *testing.T) {
 	simulate(t, 2, 4, func(t *testing.T, w *world) {
 		seatAll(w.edges[0])
