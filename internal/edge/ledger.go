@@ -36,17 +36,17 @@ func (l *ledger) admits(moved bool) bool {
 
 // admitMigration returns why a session may not be taken over now, or else uses up a turn. Beyond what the path is known
 // to carry, a viewer is admitted as its offer would be, so that the guard has time to find a limit: one in each offerGap.
-// One that will make that offer by itself waits meanwhile for the path to prove itself.
+// One that will make that offer by itself is left to. Until then it waits for the path to prove itself, unless that is known to have a limit.
 func (l *ledger) admitMigration(now mono.Time, asksAgain bool, offerGap time.Duration) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	gap := l.spare.MigrationGap
 	switch {
 	case l.spare.AdmitsMigration(l.booked):
-	case !l.spare.Admits(true, l.booked):
-		return errPathBooked
-	case asksAgain:
+	case asksAgain && !l.spare.Limited():
 		return errUnproven
+	case asksAgain || !l.spare.Admits(true, l.booked):
+		return errPathBooked
 	default:
 		gap = max(gap, offerGap)
 	}

@@ -49,6 +49,9 @@ func (s Spare) Admits(moved bool, booked Rate) bool {
 	return !booked.exceeds(s.Newcomers)
 }
 
+// Limited reports whether the path has a limit that was stated or has been found.
+func (s Spare) Limited() bool { return s.Newcomers != unstated.Newcomers }
+
 // AdmitsMigration is Admits for a session that is taken over from another edge.
 func (s Spare) AdmitsMigration(booked Rate) bool { return !booked.exceeds(s.Migrations) }
 
