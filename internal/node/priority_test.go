@@ -46,6 +46,7 @@ func TestSendersAreAdmittedWhileEverySeatIsTaken(t *testing.T) {
 }
 
 // fillJoinQueue has more keep asking than the queue serves in a second, so each place that comes free is taken at once.
+// They are failing over, since a newcomer would get its turn among other newcomers more often than not.
 func (c *cluster) fillJoinQueue(n *Node) {
 	const turn = 20 * time.Millisecond
 	var rush sync.WaitGroup
@@ -54,7 +55,7 @@ func (c *cluster) fillJoinQueue(n *Node) {
 	for range n.machine.Host.Cores() * int(time.Second/turn) {
 		rush.Go(func() {
 			for ctx.Err() == nil {
-				if _, done, err := n.joins.Offer(false); err == nil {
+				if _, done, err := n.joins.Offer(true); err == nil {
 					time.Sleep(turn)
 					done()
 				} else {
