@@ -12,4 +12,6 @@ The client still trusted the promise. The next edge began at that keyframe and s
 **Fix.** Every frame of a leaving edge carries its cursor. A frame past the cursor that lacks it voids the promise. The Go client then stays at the backup or, if its next session is under way, shows nothing past the point at which that begins.
 The player goes back to the rule that it has for an edge that gave no cursor.
 
+That kept the frames from the decoder, but not from the wire. An edge now [makes the promise only once no backup can take over](evening-out-beside-a-cut-edge.md). The clients' rule stays for edges of release 1483a7da.
+
 **Tests.** `TestABackupThatPlaysPastADrainShowsNothingThatTheNextEdgeSends`, seen to fail without the fix, and the rule's own case in `web/test/cursor.test.js`. No browser has been taken through the whole sequence.
