@@ -270,7 +270,7 @@ func (c *Cover) Dismiss() {
 
 // Bound reports whether a backup may hold a lease of the session. One that would read the flag does not count if that is up.
 func (c *Cover) Bound(flagUp bool) bool {
-	return c.leases != nil && slices.ContainsFunc(c.leases.bonds[:], func(b *bond) bool { return b != nil && !(flagUp && b.flagged()) })
+	return c.leases != nil && slices.ContainsFunc(c.leases.bonds[:], func(b *bond) bool { return b != nil && (!flagUp || !b.flagged()) })
 }
 
 // DismissInDoubt is Dismiss for a session that has ended while a backup may be taking it over. It withdraws the session from its pacts,
