@@ -128,6 +128,7 @@ func (c *Cover) raiseLate(now mono.Time) mono.Time {
 	f := &c.flag
 	if c.flagStage <= flagDown {
 		c.flagStage, *f = flagMissed, flag{reading: transport.NewFlagReading()}
+		c.appeal.dueAt = max(c.appeal.dueAt, now) // the backup will now leave the session to this edge, which must not give it up for having waited long
 	}
 	if f.upAt == 0 && f.reading.Flag() == transport.FlagUp {
 		f.upAt = now

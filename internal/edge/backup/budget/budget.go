@@ -74,6 +74,8 @@ const (
 	FlagNotice = 2 * NominationTime
 	// FlagPatience is how long a backup awaits one.
 	FlagPatience = 2 * time.Second
+	// FlagPatienceAgain applies once it has found the flag down. The viewer is then within its reach, and the owner has probably stopped.
+	FlagPatienceAgain = 3 * FlagPatience
 	// FlagPoll is how often a backup looks for the answer.
 	FlagPoll = 10 * time.Millisecond
 	// SilentWithOwner is the longest before the end of its owner's term that a stream can have fallen silent by the same fault.

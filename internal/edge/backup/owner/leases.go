@@ -189,10 +189,10 @@ func (l *leases) awaitsRenewal(now mono.Time, of *lineup, pacts [lease.MaxBackup
 	return pacts != [lease.MaxBackups]*pact{} && !slices.ContainsFunc(pacts[:], func(t *pact) bool { return t != nil && mono.Time(t.grantedAt.Load()) >= l.readyAt })
 }
 
-// mayEnter reports false for a migrated session and a pact whose term has run out. The backup may have won that pact already,
-// and would not know of the session. A new session can enter, since its handshake is then held back and aborted.
+// mayEnter reports false for a session that is migrated or has had a lease, and a pact whose term has run out. The backup may have won that pact
+// already, and would not know of the session. A new session can enter, since its handshake is then held back and aborted.
 func (l *leases) mayEnter(now mono.Time, t *pact) bool {
-	return !l.inherited || now < mono.Time(t.until.Load())
+	return !l.inherited && l.packets.Next() <= 1 || now < mono.Time(t.until.Load())
 }
 
 func (l *leases) unbind(r lease.Rank) {

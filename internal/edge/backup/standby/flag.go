@@ -34,8 +34,12 @@ func (t *Takeover) readFlag(now mono.Time) error {
 	case now < t.migration.StoppedAt.Add(r.latest.FlagWindow):
 		return ErrAwaitsFlag
 	case f.reading == nil, f.downAt != 0 && now.Sub(f.downAt) > budget.FlagLife:
+		patience := budget.FlagPatience
+		if f.downAt != 0 {
+			patience = budget.FlagPatienceAgain
+		}
 		t.migration.FlagReadAt = now
-		*f = flagCheck{reading: transport.NewFlagReading(), ends: max(t.migration.NominationsEnd(now), now.Add(budget.FlagPatience))}
+		*f = flagCheck{reading: transport.NewFlagReading(), ends: max(t.migration.NominationsEnd(now), now.Add(patience))}
 	case f.reading.Flag() == transport.FlagDown:
 		f.downAt = cmp.Or(f.downAt, now)
 		return nil
