@@ -19,7 +19,7 @@ func init() {
 	for name, queue := range queues {
 		schedules["crowd-fills-"+name], sideEffects["crowd-fills-"+name] = schedule{crowdFillsALink(queue), 0}, linkLiesIdle+"|"+seatedLeave+"|"+seatedFreeze
 	}
-	knownIssues["a-policer-gives-no-warning"] = knownIssue{"crowd-fills-a-policer", seatedFreeze, 1, 20}
+	knownIssues["a-policer-gives-no-warning"] = knownIssue{"crowd-fills-a-policer", seatedFreeze, 1, 100}
 }
 
 // queues are the kinds of bottleneck.

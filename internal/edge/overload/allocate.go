@@ -88,6 +88,7 @@ type Viewer struct {
 	// Flow is what those layers take at this moment, by how far they are thinned. If it is zero, Sending stands for it.
 	Flow     [cache.DropMiddle + 1]Rate
 	Keyframe float64 // the bits of the largest among those layers
+	Below    int     // by how many steps they are below those that it asked for
 	Timed    bool    // it reports when its packets arrive
 	// Troubled is when its packets last met a queue, were lost, or drew no feedback in time. It is zero if they never have.
 	Troubled mono.Time

@@ -95,7 +95,7 @@ type Decision struct {
 
 	HandOver  int // viewers to pass on to edges with room
 	Spill     int // the same, but only to backups that have room for all their layers
-	WholeRoom int // for further viewers with all the layers that they want; very large unless the bitrate is stated
+	WholeRoom int // for further viewers with all the layers that they want; very large unless the path is known
 	Evacuate  int // viewers to pass on at once if their backups have room, the newest first, because they would soon be shed
 	Shed      int // how many viewers are marked to be sent away
 
@@ -115,6 +115,7 @@ type Controller struct {
 	groups       groups
 	tick         time.Duration
 	savingSends  bool      // the processor is busy enough for that
+	rushed       bool      // its packets are paced for a rush, or for the backlog of one
 	received     float64   // packets a second from each viewer, as a slow mean
 	receivedFrom float64   // the viewers behind that mean, as a mean of the same kind
 	extra        Rate      // a second, beyond what the viewers are reckoned to take
@@ -184,6 +185,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	if c.Bitrate > 0 && !c.NoDoor { // and their handshakes, for which it would refuse newcomers and lower layers on a path that is half idle
 		extra.Bits = min(extra.Bits, max(c.beyond.mean()[bits], 0)+leastOverhead*c.Bitrate)
 	}
+	unsent := Rate{Bits: max(-extra.Bits, 0)}
 	if c.NoDoor { // it falls below zero while upgrades wait for a keyframe, and this path has no share for a door that would cover that
 		extra = extra.atLeast(Rate{})
 	}
@@ -212,6 +214,9 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		c.had = append(c.had, s.Viewers[i].Steps)
 	}
 	used := lowest.plus(1, t.rise).plus(-1, c.path.beyondSeats(capacity))
+	if c.NoDoor && !c.known() && c.path.settled() { // their demand has padding in it, which is seldom sent
+		used = used.plus(-1, p.ofTraffic(unsent))
+	}
 	if c.known() { // more will follow those who are failing over, and the ledger admits them only once layers have been lowered
 		for _, r := range []int{bits, packets} {
 			used[r] += max(t.moving[r], p.ofTraffic(s.Expected)[r], s.Reserve/(1-s.Reserve)*t.lowest[r])
@@ -228,10 +233,13 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	}
 	d.Spare = c.spare(s, extra)
 	d.Lowered = countLowered(s.Viewers)
+	if !c.known() {
+		c.path.ramp(s.Viewers) // that passes within a few groups, and is no shortage
+	}
 	d.Groups, d.Grouped = c.groups.limited()
 	d.Recovering = c.costs.recovers(sending[processor], lowest[processor]) && t.mayShareDelay(viewers)
 	d.Unhurried = p.fill > 0 && t.recent == 0 && load{}.fits(sending, p.shed().plus(-1, load{processor: priceError})) && t.rise == load{}
-	d.PathRecovering = t.pathRecovers(lowest, overhead) && t.mayShareDelay(viewers)
+	d.PathRecovering = t.pathRecovers(lowest, overhead) && t.mayShareDelay(viewers) || t.recent == viewers && !c.known() && c.path.overflowPasses()
 	p.markSurplus(s.Viewers, c.surplusMark(&d, p.shed()).plus(-1, overhead))
 	d.Joins = c.joins(&p, sending, len(s.Shards))
 	c.nameEstimates(&d, c.capacity(s.Feed))
@@ -240,7 +248,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	} else {
 		d.Shed = c.shed(now, s, lowest, &t)
 	}
-	d.WholeRoom = t.wholeRoom(overhead)
+	d.WholeRoom = t.wholeRoom(overhead, c.path.layersMark())
 	d.Spill = c.spill(now, viewers, d.WholeRoom)
 	if lowest[processor] > shedLimit[processor] && c.unfit >= evacuateAfter && c.costs.late() {
 		d.Evacuate = p.evacuees(s.Viewers, lowest[processor])

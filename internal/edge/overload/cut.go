@@ -32,7 +32,11 @@ func (p *path) cutSparing(served, least Rate) {
 	if to = p.shaper.bound(p.present, to); p.present-p.waryFrom >= slotsIn(group) {
 		p.waryFrom = p.present
 	}
+	if !p.enforced() || alike*to.Bits < p.capacity().Bits {
+		p.fellAt = p.present
+	}
 	p.findLimit()
+	p.proven = min(p.proven, to.Bits)
 	p.best, p.cutAt, p.fullAt = [len(p.best)]Rate{to}, p.present, p.present
 	p.doubt.filled(to)
 	p.cutWith, p.measured = served, stretch{}

@@ -50,6 +50,9 @@ func (p *path) followDrops(to int64, lossy bool) {
 	if !atPace && !grown || p.requests.crowd(p.capacity()) || !p.mayOverrule() {
 		return
 	}
+	if p.settled() && first < p.probedAt && t.loss()-p.links.loss < heavyLoss { // a probe is meant to go beyond the limit
+		return
+	}
 	if p.waitedIn(first, last, 3*leastQueue) { // a queue shows the rate sooner, and tells other traffic from a narrowing
 		return
 	}

@@ -10,8 +10,11 @@ const layersFill = 0.925
 
 // settled reports whether a limit has stood for a while, and no crowd's requests add to the traffic.
 func (p *path) settled() bool {
-	return p.enforced() && p.present-max(p.cutAt, p.enforcedAt) > slotsIn(2*group) && !p.requests.crowd(p.capacity()) && !p.fellBelowItsLoad()
+	return p.enforced() && p.present-max(p.fellAt, p.enforcedAt) > slotsIn(2*group) && !p.requests.crowd(p.capacity()) && !p.fellBelowItsLoad()
 }
+
+// exact reports whether a limit is settled, and the viewers' own jitter hides no queue of fullQueue.
+func (p *path) exact() bool { return p.settled() && p.links.scatter < fullQueue/2 }
 
 // forPace returns the capacity, and what a settled one lacks of the path's rate: only probes show that, and they are given slack.
 // Bits are also measured by keyframes, which last longer.
@@ -22,6 +25,17 @@ func (p *path) forPace() Rate {
 		return c
 	}
 	return Rate{c.Bits * (1 + lack/2), c.Packets * (1 + lack)}
+}
+
+// trim takes a round that has met a queue at a settled limit, and lost packets. If it kept to the limit, that is too high by what was lost.
+// A short queue makes it so, since the loss of a probe is reported too late, and what it drops afterwards is too little for a cut.
+func (p *path) trim(round tally) {
+	lost, share := round.loss()-p.links.loss, round.sent.Times(1/Interval.Seconds()).Bits/p.forPace().Bits
+	if lost > 0 && share > 1/alike && share <= 1 {
+		for i := range p.best {
+			p.best[i] = p.best[i].Times(1 - min(lost, fullLoss))
+		}
+	}
 }
 
 // forSeats returns the capacity. Behind a policer, no probe shows how many of the lowest layers' small packets would pass, so seats lead the way.
@@ -44,6 +58,14 @@ func (p *path) beyondSeats(capacity Rate) (more load) {
 		}
 	}
 	return more
+}
+
+// layersMark returns the share of a limit that layers will fill once it has settled, or zero if there is none or the path has narrowed.
+func (p *path) layersMark() load {
+	if !p.enforced() || p.fellBelowItsLoad() {
+		return load{}
+	}
+	return load{bits: layersFill, packets: layersFill}
 }
 
 // hasLayers reports whether higher layers could try a wider path, in place of seats.

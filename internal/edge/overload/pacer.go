@@ -8,6 +8,8 @@ import (
 const (
 	// The pace cycles as BBR's does: it probes for an Interval, drains the queue that this made, and cruises for cruiseFor.
 	probeGain, drainGain, cruiseGain, cruiseFor = 1.2, 0.85, 0.96, 6
+	// A settled limit is probed by settledGain, which a queue of fullQueue holds.
+	settledGain = 1 + float64(fullQueue)/float64(Interval)
 	// It cruises only so much faster than the viewers need, since others use the path too, such as a crowd at the front door.
 	needGain = 1.12
 	// A probe waits for a burst. If none comes and the viewers need holdFrom of the capacity, it holds media back to make one:
@@ -21,8 +23,9 @@ type pacer struct {
 	queued  time.Duration // on the path at a cut. Until that is drained it drops feedback, and receivers take it for their own delay
 	unsure  bool          // no probe has found the path full
 	probed  bool
-	probes  int // since the path was last full
-	resting int // intervals until the next probe; below zero, those since
+	gentle  bool // it probes by settledGain
+	probes  int  // since the path was last full
+	resting int  // intervals until the next probe; below zero, those since
 }
 
 // rest puts the next probe off, as the path is full.
@@ -42,7 +45,10 @@ func (p *pacer) trust() float64 { return math.Pow(0.5, float64(max(p.probes-1, 0
 
 // next returns the pace for an Interval, given the rate of the last and the mean that viewers need.
 func (p *pacer) next(capacity, sent, need Rate, behind bool) Rate {
-	share := need.share(capacity)
+	share, gain := need.share(capacity), probeGain
+	if p.gentle {
+		gain = settledGain
+	}
 	switch p.resting--; {
 	case p.queued >= Interval/2:
 		p.queued -= Interval / 2
@@ -51,7 +57,7 @@ func (p *pacer) next(capacity, sent, need Rate, behind bool) Rate {
 		return capacity.Times(cruiseGain)
 	case p.resting > 0:
 		return capacity.Times(min(max(needGain*share, 1/near), cruiseGain))
-	case p.resting < 0 && sent.share(capacity) > outrunBy:
+	case p.resting < 0 && sent.share(capacity) > (1+gain)/2:
 		p.resting, p.probed, p.probes = cruiseFor, true, p.probes+1
 		return capacity.Times(drainGain)
 	case share > holdFrom && !behind && (p.unsure && p.resting < -1 || p.resting < -int(group/Interval)):
@@ -60,7 +66,7 @@ func (p *pacer) next(capacity, sent, need Rate, behind bool) Rate {
 	}
 	// The further the capacity has risen since it was last full, and the more probes have passed, the likelier that the path has widened.
 	probe := func(c, ceiling float64) float64 {
-		return c * min(probeGain*max(c*c/(ceiling*ceiling), math.Pow(probeGain, float64(p.probes))), 2)
+		return c * min(gain*max(c*c/(ceiling*ceiling), math.Pow(gain, float64(p.probes))), 2)
 	}
 	return Rate{probe(capacity.Bits, p.ceiling.Bits), probe(capacity.Packets, p.ceiling.Packets)}
 }

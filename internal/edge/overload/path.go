@@ -44,8 +44,11 @@ type path struct {
 	stated Rate // zero unless the operator has stated the path, and no front door shares it
 	// attested says that many viewers have met the limit. Until it is enforced, a provisional one sets only the pace and the layers.
 	attested, provisional bool
+	lapsed                bool // its last limit is no longer run into, but has yet to be disproved
 	// These are all viewers' present layers, those that they have been allotted, their highest and their lowest.
 	playing, allotted, wanted, lowest Rate
+
+	proven float64 // the most bit/s that it has sustained since the last cut
 
 	earlier Rate // what the earlier viewers take on their lowest layers
 	// earlierSurcharge is the part of those bits that is only charged.
@@ -59,6 +62,8 @@ type path struct {
 	strainedAt        int64 // the same for a wait that is too short to count as a queue
 	lossAt            int64 // the latest that lost more than the viewers' own links explain
 	enforcedAt        int64
+	fellAt            int64   // the latest cut that was more than a correction
+	probedAt          int64   // the latest in which the pace was beyond the limit
 	cutWith           Rate    // what was served at the last cut
 	measured          stretch // by the last cut, if the backlog caused it
 	// waryFrom is the first cut of the latest overflow, which may take several within a group.
@@ -122,12 +127,14 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.doubt.filled(p.capacity())
 	}
 	if p.present-p.fullAt >= slotsIn(lapse) && !p.requests.crowd(p.capacity()) && !p.shaper.bounds(p.present) {
+		p.lapsed = p.lapsed || p.limited()
 		p.liftLimit()
 	}
 	if !p.limited() {
-		p.doubt.former = p.capacity()
+		p.doubt.former, p.lapsed = p.capacity(), p.lapsed && p.capacity().Bits < disproofRatio*p.pacer.ceiling.Bits
 	} else if p.doubt.disproves(p.pacer.ceiling, p.capacity(), p.judged-p.fullAt) {
 		p.liftLimit()
+		p.lapsed = false
 		p.queuedAt = p.present // the audience grows warily all the same
 	}
 	p.settleDrops()
@@ -163,6 +170,7 @@ func (p *path) swamped(to int64) bool {
 
 // pace returns the rate at which to send for an Interval. It is infinite where there is no limit.
 // On a path that is not stated, the first sign of an overflow slows everything for a moment.
+// A limit may have lapsed only because the pace kept bursts from running into it, so those stay near it.
 func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 	switch {
 	case p.enforced():
@@ -171,7 +179,7 @@ func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 		return p.nextPace(s, need, behind).atLeast(p.lowest.Plus(need.minus(p.allotted).atLeast(Rate{})).Times(outrunBy))
 	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= p.quorum(s.Viewers) && p.stated == Rate{}:
 		return need.Times(drainGain)
-	case p.wary():
+	case p.wary(), p.lapsed && len(s.Viewers) >= leastTrains && p.stated == Rate{} && !p.requests.crowd(p.capacity()):
 		return Rate{max(blindBurst*p.capacity().Bits, leastGain*max(need.Bits, p.playing.Bits)), math.Inf(1)}
 	}
 	return Rate{math.Inf(1), math.Inf(1)}
@@ -182,7 +190,14 @@ func (p *path) nextPace(s *Sample, need Rate, behind bool) Rate {
 		return p.shaper.bound(p.present, p.capacity().Times(near)).Times(cruiseGain)
 	}
 	c := p.forPace()
+	if p.requests.crush(c) {
+		p.pacer.resting = max(p.pacer.resting, cruiseFor) // a probe on top of them would only lose packets
+	}
+	p.pacer.gentle = p.exact()
 	pace := p.pacer.next(c, s.rate().Plus(p.requests.latest), need, behind)
+	if pace.Bits > c.Bits {
+		p.probedAt = p.present + round
+	}
 	// Lower layers have more packets for their bits. Those are not held back for a limit that only larger packets have run into.
 	smaller := p.cutWith.Packets*need.Bits*outrunBy <= need.Packets*p.cutWith.Bits && need.Bits*c.Packets*outrunBy < need.Packets*c.Bits
 	if smaller && !p.requests.crowd(c) {
@@ -278,6 +293,7 @@ func (p *path) nears(r Rate) bool { return r.Times(near).exceeds(p.capacity()) }
 // judge takes the feedback on one round of slots. It may find a limit or cut one, but never lifts one.
 func (p *path) judge(from, to int64) {
 	r, t, lately := p.read(from, to), p.sum(from, to), p.sum(to-window, to)
+	p.proven = max(p.proven, p.sustained(to))
 	if t.timed >= leastTrains {
 		p.heardAt = to
 	}
@@ -316,12 +332,13 @@ func (p *path) judge(from, to int64) {
 		p.findLimit()
 		p.pacer = pacer{unsure: true} // a short burst understates the path
 	}
+	brimful := r.strained && p.exact() && p.vote.bursts // a short queue is full before its waits count
 	atPace := p.limited() && mean.share(c) > holdFrom
-	if outrun || (p.vote.bursts || p.vote.timed) && (atPace || p.nears(r.delivered)) && (r.queued > 0 || lossy) {
+	if outrun || (p.vote.bursts || p.vote.timed) && (atPace || p.nears(r.delivered)) && (r.queued > 0 || lossy || brimful) {
 		p.fullAt = to
 		p.doubt.filled(c.atMost(r.delivered.atLeast(mean)))
 		if outrun || lossy || !p.pacer.awaitsBurst() || p.requests.crowd(c) { // or a few viewers' own queues could put every probe off
-			p.pacer.rest(c)
+			p.pacer.rest(p.forPace())
 		}
 	} else {
 		p.doubt.passed = p.doubt.passed.atLeast(r.delivered)
@@ -346,6 +363,9 @@ func (p *path) judge(from, to int64) {
 		p.queue, p.calmAt = standingQueue{}, max(startOf(from).Add(-time.Second), min(p.firstAt, startOf(to+window)))
 	}
 
+	if brimful && t.missing > strayLoss {
+		p.trim(t)
+	}
 	p.followDrops(to, lossy && t.missing > strayLoss)
 	if p.policer.add(t); to%slotsIn(group) == 0 {
 		p.endGroup(to)

@@ -28,10 +28,17 @@ func TestBurstsMakeWayForARushWhereOnlyTheBitsAreStated(t *testing.T) {
 	if packets := c.packetsInARush(s, need); !math.IsInf(packets, 1) {
 		t.Errorf("without requests, bursts keep to %.0f packets a second", packets)
 	}
-	for requests, want := range map[float64]float64{800: 3400, 3000: leastGain * need.Packets} {
+	for requests, want := range map[float64]float64{800: 3400, 3000: rushGain * need.Packets} {
 		c.path.requests.latest, c.path.requests.held = Rate{Packets: requests}, Rate{Packets: requests}
 		if packets := c.packetsInARush(s, need); packets != want {
 			t.Errorf("beside %.0f packets of requests they keep to %.0f, want %.0f", requests, packets, want)
 		}
+	}
+	s.Offers, s.Queued = 0, lingering
+	if packets := c.packetsInARush(s, need); packets != leastGain*need.Packets {
+		t.Errorf("the backlog of a rush leaves at %.0f packets a second", packets)
+	}
+	if s.Queued = 0; !math.IsInf(c.packetsInARush(s, need), 1) {
+		t.Error("bursts are still paced after that")
 	}
 }

@@ -21,6 +21,8 @@ const (
 	overAfter = time.Second
 	// Media leaves requests the room that its bursts would take, but keeps leastGain times its mean. They are sent again if they are lost.
 	leastGain = 1.25
+	// On a path whose packets are not known, it keeps only rushGain until it has waited for long.
+	rushGain = 1.05
 	// Beyond what a path has been seen to carry, an audience may grow blindGrowth times within seenWithin.
 	// Once its bursts meet a queue, the path has probably no more than was seen, and that is waryGrowth.
 	blindGrowth, waryGrowth, seenWithin = 2.0, 1.25, time.Second
@@ -73,6 +75,9 @@ func (r *requests) gone() Rate { return r.lasting.minus(r.held).atLeast(Rate{}) 
 
 // crowd reports whether they take so much of a path that the media cannot show what it carries.
 func (r *requests) crowd(path Rate) bool { return r.held.exceeds(path.Times(crowdShare)) }
+
+// crush reports whether they have just taken most of a path.
+func (r *requests) crush(path Rate) bool { return r.burst().exceeds(path.Times(crushShare)) }
 
 // makeWay returns what is left of a pace for media that needs so much. Some is left even if nobody is seated,
 // since handshakes and the next viewer's first frame are charged at that pace too.
@@ -153,12 +158,16 @@ func (c *Controller) rushRoom(now mono.Time, s *Sample, t *totals, lowest, mark 
 
 // packetsInARush returns the packets a second to which bursts keep during a rush, on a path of which only the bits are stated.
 // The crowd's requests come on top of them, so they stay within what has been seen to arrive, as far as the viewers' mean allows.
+// That goes on until the backlog has left, which would otherwise leave all at once.
 func (c *Controller) packetsInARush(s *Sample, need Rate) float64 {
 	seen := c.path.capacity()
-	if c.Bitrate == 0 || c.Packets > 0 || c.NoDoor || c.path.enforced() || len(s.Viewers) < leastViewers || s.Offers < leastOffers || !c.path.requests.crowd(seen) {
+	rush := len(s.Viewers) >= leastViewers && s.Offers >= leastOffers && c.path.requests.crowd(seen)
+	c.rushed = c.Bitrate > 0 && c.Packets == 0 && !c.NoDoor && !c.path.enforced() && (rush || c.rushed && s.Queued > Interval)
+	if !c.rushed {
 		return math.Inf(1)
 	}
-	return max(seen.Packets-c.path.requests.latest.Packets, leastGain*need.Packets)
+	urgency := min(max(float64(s.Queued-allowance)/float64(lingering-allowance), 0), 1)
+	return max(seen.Packets-c.path.requests.latest.Packets, (rushGain+urgency*(leastGain-rushGain))*need.Packets)
 }
 
 // provenRoom returns up to how many viewers an edge takes newcomers while it has found no limit to its path.

@@ -7,18 +7,25 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 )
 
-// Front doors balance edges only to within some percent, and viewers differ in what they take. So in a fleet whose stated links are nearly full,
+// Front doors balance edges only to within some percent, and viewers differ in what they take. So in a fleet whose links are nearly full,
 // one edge lowers layers while the next has room. It then passes just its excess on to backups that have room for all of those viewers' layers.
 
 // A session takes up to spillTakes to leave, and until then it still counts. No more than spillShare of the viewers go in that time.
 const spillTakes, spillShare = time.Second, 0.05
 
-// wholeRoom returns how many more viewers like its own a stated bitrate carries on the layers that they want. It is negative if they are too many.
-func (t *totals) wholeRoom(overhead load) int {
-	if t.prices.fill == 0 || t.wanted[bits] == 0 {
-		return math.MaxInt32
+// wholeRoom returns how many more viewers like its own a path carries on the layers that they want. It is negative if they are too many.
+// That takes a stated bitrate, or else the share of a learnt path that layers may fill.
+func (t *totals) wholeRoom(overhead, learnt load) int {
+	mark, room := load{bits: t.prices.fill}, float64(math.MaxInt32)
+	if t.prices.fill == 0 {
+		mark = learnt
 	}
-	return int(min(math.Floor((t.prices.fill-t.wanted[bits]-overhead[bits])*float64(t.viewers)/t.wanted[bits]), math.MaxInt32))
+	for r := range mark {
+		if mark[r] > 0 && t.wanted[r] > 0 {
+			room = min(room, math.Floor((mark[r]-t.wanted[r]-overhead[r])*float64(t.viewers)/t.wanted[r]))
+		}
+	}
+	return int(room)
 }
 
 // spill returns how many sessions to pass on, once viewers have been lowered for a group.

@@ -31,6 +31,7 @@ type demand struct {
 	usual, current AtomicRate
 	surcharge      atomic.Int64 // bit/s, in its lowest layers
 	keyframe       atomic.Int64 // bytes, of the largest among the layers that it is on
+	below          atomic.Int32 // by how many steps those are below the ones that it asked for
 	planned        int          // the steps down by which its layers were last chosen
 
 	// The control loop writes these.
@@ -84,7 +85,7 @@ func (d *demand) lowered() int { return int(d.steps.Load()) }
 func (d *demand) state(streams []stream, budget int, bursting bool) {
 	var mean, peak [overload.Bottom + 1]overload.Rate
 	var peakSending, sending, catchUp overload.Rate
-	var keyframe int
+	keyframe, below := 0, overload.Bottom
 	var flow [cache.DropMiddle + 1]overload.Rate
 	var trueSize, current overload.Rate            // of the lowest layers
 	payload, lowest, kept, risen := 0, 0, 0, false // kept is the payload for which paused lines keep room
@@ -128,6 +129,9 @@ func (d *demand) state(streams []stream, budget int, bursting bool) {
 		layer := cmp.Or(s.frames.Layer(), s.frames.Target(), layers[0])
 		present := d.tariff.Track(layer, 0)
 		keyframe = max(keyframe, layer.Keyframe())
+		if rank := cache.RankIn(layers, layer); rank > 0 {
+			below = min(below, max(top-rank, 0))
+		}
 		peakSending, sending = peakSending.Plus(d.tariff.Track(layer, layer.Rise())), sending.Plus(present)
 		catchUp = catchUp.Plus(present.Times(float64(s.frames.CatchUpRate()) / float64(max(layer.Rate(), 1))))
 		for level := range flow {
@@ -142,6 +146,7 @@ func (d *demand) state(streams []stream, budget int, bursting bool) {
 		d.flow[level].Store(d.tariff.Session(rate))
 	}
 	d.keyframe.Store(int64(keyframe))
+	d.below.Store(int32(below))
 	d.sending.Store(d.tariff.Session(sending.Plus(catchUp)))
 	if d.payload = payload; payload == 0 {
 		return
@@ -192,6 +197,9 @@ func (tx *Sender) Sample(playing bool) overload.Viewer {
 		Since: a.Since, Moved: a.Moved, Fresh: a.Fresh, Stays: a.Stays, Playing: playing, Migrating: d.migrating.Load(),
 		Keyframe: float64(8 * d.keyframe.Load()), Sending: d.sending.Load(), Steps: d.lowered(), Surcharge: float64(d.surcharge.Load()),
 		Timed: tx.receiver.timed.Load(), Troubled: mono.Time(tx.receiver.troubledAt.Load()), Member: &tx.receiver.member,
+	}
+	if !sample.Migrating { // it goes on with the layers of its last edge
+		sample.Below = int(d.below.Load())
 	}
 	for steps := range sample.Demand {
 		sample.Demand[steps] = d.mean.taken[steps].Load()

@@ -1,0 +1,93 @@
+package overload
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// lowAudience returns viewers who are on their lowest layers, and have been allotted their highest.
+func lowAudience(count int) []Viewer {
+	viewers := make([]Viewer, count)
+	for i := range viewers {
+		viewers[i] = Viewer{Demand: layers, Below: Bottom}
+	}
+	return viewers
+}
+
+func allotted(viewers []Viewer) (bits float64) {
+	for _, v := range viewers {
+		bits += v.Demand[v.Steps].Bits
+	}
+	return bits
+}
+
+func TestTheOldestViewersRiseAsFarAsThePathHasShown(t *testing.T) {
+	p, viewers := path{proven: 50e6}, lowAudience(100)
+	p.ramp(viewers)
+	if got, most := allotted(viewers), rampGrowth*p.proven; got > most || got < most-layers[0].Bits || viewers[0].Steps != 0 || viewers[99].Steps != Bottom {
+		t.Errorf("%.0f bit/s are allotted of %.0f, and the oldest and the newest viewer go without %d and %d layers", got, most, viewers[0].Steps, viewers[99].Steps)
+	}
+}
+
+func TestTheRampTakesNoLayerThatAViewerHas(t *testing.T) {
+	var p path
+	viewers := lowAudience(100)
+	for i := 50; i < len(viewers); i++ {
+		viewers[i].Below = 0
+	}
+	if p.ramp(viewers); allotted(viewers[50:]) != 50*layers[0].Bits || allotted(viewers[:50]) != 50*layers[Bottom].Bits {
+		t.Errorf("those who were high are allotted %.0f bit/s, and the others %.0f", allotted(viewers[50:]), allotted(viewers[:50]))
+	}
+}
+
+func TestABurstProvesNoMoreThanAPolicerWouldPass(t *testing.T) {
+	const rate, at = 40e6, 200
+	var h history
+	h.slot(at).sent.Bits = rate * (usualBucket + slotSpan).Seconds()
+	if got := h.sustained(at + 1); math.Abs(got/rate-1) > 0.01 {
+		t.Errorf("a full bucket of a policer of %.0f bit/s is taken for %.0f", rate, got)
+	}
+}
+
+func TestAnEdgeOfNewcomersSharesTheDelayOfItsFirstOverflow(t *testing.T) {
+	m, shared := policed(1, 0.5), false
+	if m.during(group, func() { shared = shared || m.PathRecovering }); !shared {
+		t.Error("the newest viewers are held back")
+	}
+	if m.run(2 * group); m.PathRecovering {
+		t.Error("it is still recovering")
+	}
+}
+
+func TestBurstsStayNearALimitThatHasLapsed(t *testing.T) {
+	m := crossed()
+	m.run(10 * time.Second)
+	limit := m.path.capacity().Bits
+	m.narrow(100, false)
+	m.leave(len(m.viewers) - fewViewers)
+	for !m.path.lapsed && m.path.limited() {
+		m.run(Interval)
+	}
+	if m.path.limited() || m.Path.Bits > blindBurst*near*limit {
+		t.Errorf("after a limit of %.0f bit/s, bursts leave at %.0f", limit, m.Path.Bits)
+	}
+}
+
+func TestALimitIsTrimmedByWhatItsOwnPaceLoses(t *testing.T) {
+	for _, c := range []struct{ sent, want float64 }{{1, 0.98}, {settledGain, 1}, {0.5, 1}} {
+		p := path{state: limitEnforced, vote: vote{bursts: true}, best: [4]Rate{{40e6, 5000}}}
+		p.present = slotsIn(lapse)
+		p.trim(tally{sent: p.capacity().Times(c.sent * Interval.Seconds()), received: 98, lost: 2})
+		if got := p.capacity().Bits / 40e6; math.Abs(got-c.want) > 1e-9 {
+			t.Errorf("a round at %v times the limit lost 2%%, which leaves %v of the limit, want %v", c.sent, got, c.want)
+		}
+	}
+}
+
+func TestAFullLearntPathSpillsItsExcess(t *testing.T) {
+	m, spilt := crossed(), 0
+	if m.during(10*time.Second, func() { spilt += m.Spill }); spilt == 0 || m.WholeRoom >= 0 {
+		t.Errorf("%d were to be passed on, and there is room for %d more", spilt, m.WholeRoom)
+	}
+}
