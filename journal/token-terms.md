@@ -23,7 +23,7 @@ A door checks a token alone. If one of 0.7.1 accepts it, no newer node is asked,
 | Never accept limits with `"action": "watch"` | Safe, but every site in every later release would pay for one upgrade |
 | **`"action": "watch-limited"`, which means the same** | Chosen. `spillway token` writes it. Tokens under a JWKS are refused by old doors anyway |
 
-**What is left:** a site that signs HS256 tokens with limits and `"action": "watch"` while it still has a door of 0.7.1. That door ignores the limits.
+**What is left:** a site that signs HS256 tokens with limits and `"action": "watch"` while it still has a door of 0.7.1. That door [ignores the limits](bugs/old-door-ignores-limits.md), and no newer node can stop it.
 
 ## HLS
 

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
@@ -49,5 +51,27 @@ func TestATokenWithLimitsNeverPlaysAtThePreviousRelease(t *testing.T) {
 		if viewer.Stats().Edge == "edge-2" {
 			t.Fatal("the old edge has the session")
 		}
+	}
+}
+
+func TestAPreviousDoorKeepsTheLimitsOfASitesPlainWatchToken(t *testing.T) {
+	t.Parallel()
+	if testkit.ExpectFailure(t, `the old door admits it`) {
+		return
+	}
+	fleet := testkit.Must(launch.Plan(launch.Config{Binary: is, Origins: 1, Edges: 1, StateDir: t.TempDir()}))
+	defer fleet.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	fleet.Node("edge-1").Argv[0] = was
+	testkit.Must(0, fleet.Start(ctx))
+	sender := testkit.Must(senders.Start(ctx, senders.Options{Doors: []string{fleet.Node("origin-1").HTTP}, Broadcast: "cup", Token: fleet.PublishToken, Wait: true},
+		senders.Config{Stream: "game", FrameRate: 15, Layers: []senders.Layer{{Rate: 200 * link.Kbit}}, Keyframes: senders.Keyframes{Every: time.Second}}))
+	defer sender.Close()
+	claims := jwt.MapClaims{"action": "watch", "broadcast": "cup", "exp": time.Now().Add(time.Hour).Unix(), "streams": []string{"cam1"}}
+	limited := testkit.Must(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(testkit.Must(secret.Load(fleet.SecretFile)).Keys(secret.WatchTokens)[0]))
+	if viewer, err := client.Watch(ctx, fleet.Node("edge-1").HTTP+"/whep/cup/game", client.WatchOptions{Token: limited, Wait: true}); err == nil {
+		viewer.Close()
+		t.Error("the old door admits it to a stream that it does not list")
 	}
 }

@@ -32,6 +32,10 @@ A ticket does not overrule frames at hand that the timestamp falls between. Lett
 
 **The limit.** A timestamp from an unknown side can equal one of this side's by chance, which at 30 frames a second is 1 in 1,500. That offer is the same as one of an ordinary failover without a ticket, so only the second rule above covers it.
 
+**Why no rule removes it at no cost.** The two offers have the same bytes, and the edge has had the same messages before each, since the other side has never reached its fleet. So it must treat them alike.
+Nor can origins keep their ticks apart. A picture's time has 3,000 ticks at 30 frames a second, and sides that have never met cannot share those out.
+What remains is to skip the trail for every client with neither a ticket nor `seen=`, which would break P4 in each of their ordinary failovers. Either of the two rules the repeat out.
+
 **Tests.** `TestAViewerWhoCrossesASplitWithATimestampAloneSeesNothingTwice`, `TestAViewerWithATimestampAloneSeesNothingTwiceBetweenSidesThatNeverMet`, `TestATimestampThatFallsOnNoFrameIsTakenForAnotherSides` and `TestATimestampFromAnUnknownSideWithAnotherClockRepeatsNothing`, which was the expected failure.
 `TestATimestampFromAnUnknownSideThatFallsOnAFrameRepeatsNothing` shows the limit, and is expected to fail.
 
