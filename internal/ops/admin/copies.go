@@ -101,9 +101,6 @@ func (c *Collector) fetch(ctx context.Context, keeper string) (rest time.Duratio
 }
 
 func (c *Collector) take(records []audience.Record) {
-	for i := range records {
-		records[i].Rename(fleet.GivenName) // release 0.7.0 files a namesake's share under its alias
-	}
 	c.collector.Merge(time.Now(), records)
 	c.noteRecords(records)
 }

@@ -58,15 +58,6 @@ func (r *Record) Weight() int {
 	return weight
 }
 
-// Rename files each share under the name that a function gives for its node.
-func (r *Record) Rename(name func(string) string) {
-	shares := r.Nodes
-	r.Nodes = map[string]Share{}
-	for node, share := range shares {
-		r.take(name(node), share)
-	}
-}
-
 func (r *Record) merge(other Record) {
 	r.Since, r.UsedAt = min(r.Since, other.Since), max(r.UsedAt, other.UsedAt)
 	if other.Peak.Viewers > r.Peak.Viewers {

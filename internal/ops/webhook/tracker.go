@@ -107,7 +107,7 @@ func (t *tracker) sight(reports map[string]Report) map[media.StreamID]sighting {
 		for _, id := range report.Silent {
 			note(id, func(seen *sighting) { seen.silent = true })
 		}
-		for _, stop := range report.Stopped { // releases up to 0.7.0 give the time of the goodbye as Since
+		for _, stop := range report.Stopped {
 			if s := t.streams[stop.Stream]; s != nil && origin == s.Latest.Airing.Origin && stop.Since >= s.Latest.Airing.Since {
 				note(stop.Stream, func(seen *sighting) { seen.goodbye = true })
 			}
