@@ -56,7 +56,7 @@ func (a *api) addBroadcasts() {
 	add(a, huma.Operation{OperationID: "list-senders", Method: http.MethodGet, Path: "/senders", Summary: "List the senders, on air or not"}, a.listSenders)
 	add(a, huma.Operation{
 		OperationID: "list-usage", Method: http.MethodGet, Path: "/usage", Summary: "List each broadcast's bytes and watch time",
-		Description: "They only rise, through any restart, and are kept for 400 days. Bill a period by the difference of two readings.",
+		Description: "They are kept for 400 days. Bill a period by the difference of two readings whose `unreached` is empty. Those only rise, through any restart.",
 	}, a.listUsage)
 }
 
