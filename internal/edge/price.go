@@ -92,6 +92,9 @@ const tallyScale = 1000
 
 // replace changes one of the prices in the sum.
 func (t *tally) replace(old *overload.Rate, price overload.Rate) {
+	if price == *old {
+		return
+	}
 	t.bits.Add(int64(tallyScale*price.Bits) - int64(tallyScale*old.Bits))
 	t.packets.Add(int64(tallyScale*price.Packets) - int64(tallyScale*old.Packets))
 	*old = price

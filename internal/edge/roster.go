@@ -5,7 +5,12 @@ import (
 	"sort"
 	"sync"
 	"sync/atomic"
+
+	"spillway.example/spillway/internal/base/prefetch"
 )
+
+// fetchAhead is how many viewers ahead a walk through them prefetches.
+const fetchAhead = 4
 
 // roster is the edge's viewers, in the order in which they came.
 //
@@ -145,7 +150,13 @@ func (r *roster) all() (viewers []*viewer) {
 func (r *roster) each(visit func(*viewer)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	ahead := r.viewers[min(fetchAhead, len(r.viewers)):]
 	r.viewers = slices.DeleteFunc(r.viewers, func(v *viewer) bool {
+		if len(ahead) > 0 {
+			prefetch.Value(&ahead[0].entry.left)
+			prefetch.Value(&ahead[0].seating.seated)
+			ahead = ahead[1:]
+		}
 		if v.entry.left.Load() {
 			if id := v.session.ID(); r.bySession[id] == v { // the session may have come back
 				delete(r.bySession, id)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/prefetch"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/overload"
 )
@@ -182,13 +183,28 @@ func (tx *Sender) Price() overload.Rate { return tx.demand.mean.taken[overload.B
 func (tx *Sender) Lowered() int { return tx.demand.lowered() }
 
 // Lower sets that.
-func (tx *Sender) Lower(steps int) { tx.demand.steps.Store(int32(steps)) }
+func (tx *Sender) Lower(steps int) {
+	if steps != tx.Lowered() { // an atomic store waits for its cache line, and for every store before it
+		tx.demand.steps.Store(int32(steps))
+	}
+}
 
 // Surplus reports whether the viewer is one of those that a late shard passes over.
 func (tx *Sender) Surplus() bool { return tx.demand.surplus.Load() }
 
 // SetSurplus sets that.
-func (tx *Sender) SetSurplus(surplus bool) { tx.demand.surplus.Store(surplus) }
+func (tx *Sender) SetSurplus(surplus bool) {
+	if surplus != tx.Surplus() {
+		tx.demand.surplus.Store(surplus)
+	}
+}
+
+// PrefetchSample starts loading what Sample reads.
+func (tx *Sender) PrefetchSample() {
+	prefetch.Value(&tx.arrival)
+	prefetch.Value(&tx.receiver.troubledAt)
+	prefetch.Value(&tx.demand)
+}
 
 // Sample returns the viewer as the controller sees it.
 func (tx *Sender) Sample(playing bool) overload.Viewer {
