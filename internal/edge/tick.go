@@ -39,6 +39,7 @@ func (v *viewer) Tick(now mono.Time, conn *transport.Conn) mono.Time {
 	if v.sender.RejoinQueue(conn) {
 		return now.Add(-conn.Queued())
 	}
+	conn.PrefetchKeys()
 	v.sender.CollectFeedback(now, conn)
 	if v.state == awaitingSeat {
 		return v.awaitSeat(now, conn)

@@ -7,6 +7,7 @@ import (
 	"github.com/pion/rtcp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/prefetch"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/rtc/transport"
 )
@@ -26,6 +27,13 @@ const (
 // A link with room to spare has little to tell, so after each report those of the next reportsSkipped or ticksSkipped go unread.
 // That is two of a browser's three, or four of five on a busy edge. If the link narrows, it loses packets in rows, and their NACK ends that.
 const reportsSkipped, ticksSkipped = 150 * time.Millisecond, 4
+
+// PrefetchFeedback starts loading what RTCP will touch of the Sender itself.
+func (tx *Sender) PrefetchFeedback() {
+	prefetch.Until(tx, &tx.playout)
+	prefetch.Value(&tx.acks)
+	prefetch.Value(&tx.receiver)
+}
 
 // RTCP takes a viewer's feedback. None of it goes upstream but a keyframe request. It reports whether the viewer has acknowledged media.
 func (tx *Sender) RTCP(now mono.Time, conn *transport.Conn, compound []byte) (acknowledged bool) {

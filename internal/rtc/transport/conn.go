@@ -190,7 +190,6 @@ func (c *Conn) connect(now mono.Time, keys *Keys) {
 
 func (c *Conn) tick(now mono.Time, late time.Duration) {
 	prefetch.Value(c)
-	prefetch.Value(c.keys)
 	expiry := c.heard.Add(consentLimit)
 	if c.closed || now >= expiry {
 		c.Close()
@@ -204,6 +203,9 @@ func (c *Conn) tick(now mono.Time, late time.Duration) {
 		c.shard().timers.push(c, max(min(next, expiry), now.Add(1-c.queued)), c.urgency)
 	}
 }
+
+// PrefetchKeys starts loading what WriteRTP will touch. That is half a microsecond's worth, so call it before some other work.
+func (c *Conn) PrefetchKeys() { prefetch.Until(c.keys, &c.keys.header) }
 
 // SetUrgency sets, from within Tick, the urgency of the next one. Otherwise it is Prompt.
 func (c *Conn) SetUrgency(u Urgency) { c.urgency = u }

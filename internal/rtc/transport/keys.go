@@ -47,12 +47,13 @@ type Keys struct {
 	profile   Profile
 	inherited bool // another edge has used them, so Pion cannot count the indexes by itself
 	overhead  int
-	trains    gcm.Key // seals what a Conn sends, if the profile is GCM
+	out, in   *srtp.Context
+	sources   []uint32
 
+	// Feedback touches only the fields above.
+	trains  gcm.Key    // seals what a Conn sends, if the profile is GCM
 	header  rtp.Header // reused, so that sealing allocates nothing
-	out, in *srtp.Context
-	sources []uint32
-	streams []inbound // those of the sources that have sent RTP
+	streams []inbound  // those of the sources that have sent RTP
 
 	remoteKey, localKey   [16]byte // the master keys and salts, likewise, for an Opener
 	remoteSalt, localSalt [12]byte

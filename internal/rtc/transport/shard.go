@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/base/host"
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/prefetch"
 	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/rtc/udp"
 )
@@ -61,7 +62,8 @@ type shard struct {
 	staleUntil   mono.Time // zero unless it is reading what came during a pause
 	promptedTill mono.Time // see mayPrompt
 
-	header            rtp.Header // scratch, like the two below
+	arrivals          []arrival // scratch, like the three below
+	header            rtp.Header
 	request, response stun.Message
 
 	mail mailbox.Box[func(now mono.Time)]
@@ -145,10 +147,9 @@ func (s *shard) rest(idle time.Duration) {
 func (s *shard) read() bool {
 	for range batchesPerPass {
 		now := mono.Now()
-		receive := func(from udp.Path, datagram []byte) { s.receive(now, path{Path: from}, datagram) }
 		if len(s.spool) > 0 {
-			s.spool.drain(udp.ReadBatch, receive)
-		} else if s.socket.Read(receive) < udp.ReadBatch {
+			s.spool.drain(udp.ReadBatch, func(from udp.Path, datagram []byte) { s.receive(now, path{Path: from}, datagram) })
+		} else if s.readBatch(now) < udp.ReadBatch {
 			return false
 		}
 	}
@@ -211,6 +212,7 @@ func (s *shard) tick(passBegan mono.Time) {
 		}
 		s.meter.ticked(now.Sub(due))
 		next := s.timers.pop(now)
+		prefetch.Value(s.timers.likelyNext())
 		next.conn.tick(now, now.Sub(next.due))
 		now = mono.Now()
 	}

@@ -36,6 +36,14 @@ func (a *timerHeap) len() int { return len(a[Prompt]) + len(a[Soon]) + len(a[Rou
 // next returns the time of the earliest tick.
 func (a *timerHeap) next() mono.Time { return min(a[Prompt].next(), a[Soon].next(), a[Routine].next()) }
 
+// likelyNext returns the session whose tick usually comes next, or nil.
+func (a *timerHeap) likelyNext() *Conn {
+	if len(a[Routine]) == 0 {
+		return nil
+	}
+	return a[Routine][0].conn
+}
+
 // pop takes the tick to run, once next has come.
 func (a *timerHeap) pop(now mono.Time) timer {
 	var first *timers

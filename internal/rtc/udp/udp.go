@@ -125,7 +125,7 @@ func Listen(addr netip.AddrPort, options Options) (*Socket, error) {
 func (s *Socket) Addr() netip.AddrPort { return s.addr }
 
 // Read hands one batch of waiting datagrams to handle and returns their number.
-// It never blocks. A datagram may be changed, but is valid only during the call.
+// It never blocks. A datagram may be changed, and is valid until the next Read.
 func (s *Socket) Read(handle func(from Path, datagram []byte)) int {
 	return s.sys.read(handle)
 }
