@@ -106,6 +106,12 @@ func (t *Track) untilKeyframe() media.Position {
 	return media.Position(t.nextKey.Load()) - t.newest.Load().Position
 }
 
+// KeyframeWithin reports whether a layer whose keyframes come on a beat is about to have its next.
+func (t *Track) KeyframeWithin(now mono.Time, span time.Duration) bool {
+	until := t.newest.Load().arrived.Add(t.untilKeyframe().Duration()).Sub(now)
+	return until > 0 && until < span && !t.offBeat.Load()
+}
+
 // keyframeInSight reports whether one is due within a gate's window: by the period, or because the latest may have been
 // asked for, so that the next request is waiting. At other times a sender answers at once or never.
 func (t *Track) keyframeInSight() bool {

@@ -7,6 +7,15 @@ import (
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
+// A keyframe falls due for all viewers at once, and a busy shard is late until it has sent that and all that waited with it.
+// So it spends its spare time just before a keyframe on having little else waiting (journal/before-a-keyframe.md).
+const (
+	readyingFrom  = 0.6    // of the processor
+	largeKeyframe = 32_000 // bytes, which cost about as much as a tick does
+	// For so many ticks before the keyframe, a tick lasts only this share of its usual time.
+	readyingTicks, readyingShare = 1.7, 0.4
+)
+
 // nextTick returns how soon to serve the viewer again, and who goes first if the shard is behind by then.
 func (tx *Sender) nextTick(now mono.Time, tick time.Duration) (time.Duration, transport.Urgency) {
 	interval := tx.link.Interval(tick)
@@ -16,6 +25,8 @@ func (tx *Sender) nextTick(now mono.Time, tick time.Duration) (time.Duration, tr
 		return interval, transport.Routine
 	case tx.link.Narrow():
 		return interval, transport.Prompt
+	case !paced && tx.awaitsLargeKeyframe(now, tick):
+		return time.Duration(readyingShare * float64(tick)), transport.Routine
 	case !paced:
 		return interval, transport.Routine
 	case tx.shared.behind() && (tx.demand.lowered() == 0 || tx.shared.Decided().Recovering): // the thickest streams are the first to outgrow late ticks
@@ -27,6 +38,16 @@ func (tx *Sender) nextTick(now mono.Time, tick time.Duration) (time.Duration, tr
 		return max(interval, tick-waited), transport.Routine
 	}
 	return interval, transport.Soon
+}
+
+// awaitsLargeKeyframe reports whether the main picture is about to have a keyframe that will make a busy edge late.
+// An edge that is late already, or is lowering layers, has no time to spare for that.
+func (tx *Sender) awaitsLargeKeyframe(now mono.Time, tick time.Duration) bool {
+	if d := tx.shared.Decided(); d.ProcessorBusy < readyingFrom || d.Lowered > 0 || tx.shared.behind() {
+		return false
+	}
+	layer := tx.main().frames.Layer()
+	return layer != nil && layer.KeyframeWithin(now, time.Duration(readyingTicks*float64(tick))) && layer.Keyframe() >= largeKeyframe
 }
 
 // backlog returns how long the oldest frame that is yet to leave has waited, and false if a stream is still catching up.

@@ -1,0 +1,52 @@
+package sender
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/overload"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/lab/link"
+)
+
+func TestABusyEdgeHasLittleWaitingWhenALargeKeyframeComes(t *testing.T) {
+	t.Parallel()
+	const tick = overload.LongestTick
+	thick := camera{fps: 60, rates: []int{6e6}}
+	for name, c := range map[string]struct {
+		camera  camera
+		busy    float64
+		lowered int
+		readies bool
+	}{
+		"busy":            {thick, 0.8, 0, true},
+		"calm":            {thick, 0.4, 0, false},
+		"lowering layers": {thick, 0.8, 1, false},
+		"small keyframes": {camera{fps: 60, rates: []int{600e3}}, 0.8, 0, false},
+	} {
+		var toKeyframes, toOthers []time.Duration // the time since the last send
+		var sent mono.Time
+		var key media.Position
+		s := sitting{cameras: []camera{c.camera}, link: link.Settings{Delay: 20 * ms}, tick: tick, browser: true, length: 30 * time.Second}
+		s.play(1, func(r *theatre) {
+			decision := r.edge.shared.Decided()
+			decision.ProcessorBusy, decision.Lowered = c.busy, c.lowered
+			switch gap := r.v.progress.sent.Sub(sent); {
+			case gap == 0 || r.now.Sub(mono.Start) < 10*time.Second:
+			case r.v.main().key != key:
+				toKeyframes = append(toKeyframes, gap)
+			default:
+				toOthers = append(toOthers, gap)
+			}
+			sent, key = r.v.progress.sent, r.v.main().key
+		})
+		if readied := slices.Max(toKeyframes) < tick/2; readied != c.readies {
+			t.Errorf("%s: keyframes left %v after the last send", name, toKeyframes)
+		}
+		if slices.Sort(toOthers); toOthers[len(toOthers)/4] != tick {
+			t.Errorf("%s: a quarter of the other sends came within %v", name, toOthers[len(toOthers)/4])
+		}
+	}
+}
