@@ -16,6 +16,8 @@ Found by: a model tester
 
 **Fix.** A trial passes if it is within 0.3 s of the real conversion after 4 s. A new ffmpeg then decodes from the latest keyframe, and encodes from an agreed picture on. The old one yields all before that, so none is lost. The pause before a trial doubles, up to 2 minutes.
 
+**Tried once** with 720p30 and B-frames on two cores, which eight busy loops shared for 4 s. The video went to 480 lines, and had 720 again 12 s later.
+
 **Cost.** The machine needs room for both sizes at once, which is about half as much again as the full size takes.
 
 **Also found.** An ffmpeg that took over from untouched video put the captions of the second before its first picture into that picture, although they had gone out already. It now leaves them out.
