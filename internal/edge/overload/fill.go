@@ -77,6 +77,11 @@ func (p *path) wary() bool {
 	return strained && !p.limited() && p.stated == Rate{} && p.wanted.Bits > p.capacity().Bits && !p.requests.crowd(p.capacity())
 }
 
+// spilling reports whether much of the last keyframe was lost, on a path with no known limit. Those who get its largest copies may be too few for a vote.
+func (p *path) spilling() bool {
+	return p.burstLostAt > 0 && p.present-p.burstLostAt < slotsIn(group+standingVote) && !p.limited() && p.stated == Rate{} && !p.requests.crowd(p.capacity())
+}
+
 // forLayers returns a rate that bounds the layers although it costs no seat, or zero.
 // They all rise at one keyframe, so a path that has shown signs of a limit is not left to find it then.
 func (p *path) forLayers() Rate {

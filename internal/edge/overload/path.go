@@ -61,6 +61,7 @@ type path struct {
 	queuedAt, spiltAt int64
 	strainedAt        int64 // the same for a wait that is too short to count as a queue
 	lossAt            int64 // the latest that lost more than the viewers' own links explain
+	burstLostAt       int64 // and in which that was much of a burst
 	enforcedAt        int64
 	fellAt            int64   // the latest cut that was more than a correction
 	probedAt          int64   // the latest in which the pace was beyond the limit
@@ -179,6 +180,8 @@ func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 		return p.nextPace(s, need, behind).atLeast(p.lowest.Plus(need.minus(p.allotted).atLeast(Rate{})).Times(outrunBy))
 	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= p.quorum(s.Viewers) && p.stated == Rate{}:
 		return need.Times(drainGain)
+	case p.spilling() && len(s.Viewers) >= leastTrains:
+		return Rate{max(near*p.capacity().Bits, leastGain*max(need.Bits, p.playing.Bits)), math.Inf(1)}
 	case p.wary(), p.lapsed && len(s.Viewers) >= leastTrains && p.stated == Rate{} && !p.requests.crowd(p.capacity()):
 		return Rate{max(blindBurst*p.capacity().Bits, leastGain*max(need.Bits, p.playing.Bits)), math.Inf(1)}
 	}
@@ -306,6 +309,9 @@ func (p *path) judge(from, to int64) {
 	p.pattern.note(startOf(from), r.queued > r.timed/2 || (r.queued > 0 || r.strained || lossy) && p.vote.standing)
 	if lossy && t.lost > strayLoss {
 		p.lossAt = to
+	}
+	if lossy && t.known > leastViewers && t.missing > (heavyLoss+p.links.loss)*t.known && p.nears(r.delivered) && t.sent.Bits > disproofRatio*p.playing.Bits*Interval.Seconds() {
+		p.burstLostAt = to
 	}
 	// A short queue drops what a long one would have delayed.
 	spilt := r.queued > 0 && lossy && r.delivered.Times(outrunBy).exceeds(c)

@@ -91,3 +91,27 @@ func TestAFullLearntPathSpillsItsExcess(t *testing.T) {
 		t.Errorf("%d were to be passed on, and there is room for %d more", spilt, m.WholeRoom)
 	}
 }
+
+func TestNobodyIsShedForALimitThatNoProbeHasTried(t *testing.T) {
+	p := path{state: limitEnforced, cutAt: 1, waryFrom: 1, pacer: pacer{unsure: true}, best: [4]Rate{{20e6, 3500}}}
+	lowest := load{bits: 1.05, packets: 1.05}
+	if !p.mayFit(lowest) {
+		t.Error("they are shed before the probe")
+	}
+	if p.pacer.unsure = false; p.mayFit(lowest) {
+		t.Error("they are kept after it has run into the limit")
+	}
+}
+
+func TestBurstsArePacedOnceAMinorityHasLostMuchOfOne(t *testing.T) {
+	m, paced := newModel(1), false
+	m.link = func(who int) link {
+		if who%3 == 0 && slotAt(m.now)%slotsIn(group) < slotsIn(Interval) {
+			return link{loss: 0.9}
+		}
+		return link{}
+	}
+	if m.seat(crowd).during(2*group, func() { paced = paced || !math.IsInf(m.Path.Bits, 1) }); !paced || m.everLimited || m.Lowered > 0 {
+		t.Errorf("paced: %v; limited: %v; %d are lowered", paced, m.everLimited, m.Lowered)
+	}
+}
