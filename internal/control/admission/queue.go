@@ -25,6 +25,8 @@ const (
 	mostDebt = 100 * time.Millisecond
 	// Connections may be connectionLead ahead of joins in the time that they take, or a flood would leave none to admit anyone with.
 	connectionLead = 20 * time.Millisecond
+	// They wait for a handshake that has taken overdueAfter. Most of a connection's work is done outside its turn, and would slow that further.
+	overdueAfter = 3 * offerLimit
 	// Rates are means over recentSpan, which takes in a keyframe's round and the time between two.
 	recentSpan = 2 * time.Second
 
@@ -137,7 +139,7 @@ func (q *Queue) dispatch() {
 			q.rest()
 			return
 		}
-		if len(q.connections) > 0 && (len(q.joins) == 0 || q.lead < connectionLead) {
+		if len(q.connections) > 0 && (len(q.joins) == 0 || q.lead < connectionLead && now.Sub(q.joins[0].deadline) < overdueAfter) {
 			close(pop(&q.connections).begun)
 			continue
 		}
