@@ -14,6 +14,9 @@ func splitDrainTrailing(w *world) {
 	w.divide([]*server{w.origins[1], w.edges[1]})
 	time.Sleep(8 * time.Second)
 	crowd, _ := w.seat(6, 1).split(w.edges[0])
+	if len(crowd) == 0 { // by chance, in one run of 64
+		crowd, _ = w.seat(12, 1).split(w.edges[0])
+	}
 	if len(crowd) == 0 {
 		w.failf("nobody is on the side that leads")
 	}
