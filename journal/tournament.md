@@ -85,6 +85,10 @@ Neither was measured by itself.
 
 - That 16 more cores, on which only low-priority work ran, would help. The kernel shared them out by session, whatever the priority, and the run collapsed as soon as viewers came.
 
+## On a machine of its own
+
+**The question.** Does `tournament` pass as it ships? It needs about 32 cores with nothing beside it, so it gets one rented guest of that size, and the seeds 1 to 3.
+
 ## What is left
 
 1. [Recovery from saturation](bugs/saturated-tournament-does-not-recover.md) has been shown on six cores, and not at full size.
