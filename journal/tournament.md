@@ -89,6 +89,20 @@ Neither was measured by itself.
 
 **The question.** Does `tournament` pass as it ships? It needs about 32 cores with nothing beside it, so it gets one rented guest of that size, and the seeds 1 to 3.
 
+All ran 85832071. They took 8 core-hours.
+
+| Guest | Seed | Result |
+|---|---|---|
+| Zen 5, with 16,384 ephemeral ports | 1, twice | Collapsed at 28 s, before any fault |
+| Zen 3, the same | 1, and 1 again on 5b8c1f1c | The same. The lab's five processes each went from 0.9 cores to 3, nearly all in the kernel, while the nodes stayed as they were |
+| That guest, in a network namespace, which has Linux's usual 28,232 | 1 | **Passed**, with 99.60% clean |
+| The same | 2 | **Passed**, with 99.71% clean |
+| The same | 3 | Collapsed from 22 s on, and gave no verdict |
+
+We took the first four for a regression of the product, until the older build did the same. The viewers and senders had simply used up the UDP ports. The lab now refuses such a run.
+
+In the last, the busiest edge ran short of processor time and was found degraded. Its viewers' moves saturated the machine, which [did not recover](bugs/saturated-tournament-does-not-recover.md). We did not read the stolen time of that run. The host took 4% during the first pass.
+
 ## What is left
 
 1. [Recovery from saturation](bugs/saturated-tournament-does-not-recover.md) has been shown on six cores, and not at full size.

@@ -65,7 +65,7 @@ func (s *standing) describe(load *signal.Load) {
 // amongOthers returns the edge as the others hear of it, and them.
 func (e *Edge) amongOthers() (self outlier.Edge, edges []outlier.Edge) {
 	fleet := e.standing.fleet.Load()
-	return outlier.Edge{Name: fleet.Name, Zone: fleet.Zone, Load: e.Load()}, fleet.Edges
+	return outlier.Edge{Name: fleet.Name, Zone: fleet.Zone, Load: e.Load(), ProcessorBusy: e.control.decided().ProcessorBusy}, fleet.Edges
 }
 
 // reviewStanding follows each sample of the viewers.

@@ -65,7 +65,7 @@ Putting off the lab's collections did not help that: the median was 377 ms befor
 
 One of the two void runs had another cause: an audience lagged at 0.0 s, on a host that took 85 s from the guest.
 
-**Open.** The scenario has no verdict with those fixes. Its one run, of cdf313e2, ended at 58 s because the lab had run out of open files. That guest's processors waited 317 s for the host's, where the valid runs above waited 4 to 7 s.
+**Open.** With those fixes the scenario [passed two runs of three](../tournament.md#on-a-machine-of-its-own), and stayed saturated in the third. An earlier run, of cdf313e2, ended at 58 s because the lab had run out of open files. That guest's processors waited 317 s for the host's, where the valid runs above waited 4 to 7 s.
 So it probably saturated, and the viewers kept asking. But its logs were not kept, and a regression since those runs has not been ruled out. A door still passes over a home edge that is slow to admit. Those runs had no deliberate saturation, so they do not show a recovery at full size.
 One run beside other work got 5 to 13 of the 32 cores, and had no video.
 A viewer who keeps asking costs an edge about twice what one who watches a thin stream does. So a machine with no cores to spare can still stay saturated.

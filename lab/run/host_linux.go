@@ -42,6 +42,19 @@ func kernelAndQueue(pid int) (kernel, queued time.Duration, err error) {
 	return time.Duration(inKernel.CPUTime() * float64(time.Second)), queued, errors.Join(statErr, err)
 }
 
+// freePorts returns how many ports the kernel gives out to sockets that name none, or zero if it does not say.
+func freePorts() int {
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	ends, _ := system.SysctlInts("net.ipv4.ip_local_port_range")
+	if len(ends) != 2 {
+		return 0
+	}
+	return ends[1] - ends[0] + 1
+}
+
 // socketDrops counts the datagrams that overflowed this process's open IPv4 sockets.
 func socketDrops() (int64, error) {
 	system, err := procfs.NewDefaultFS()

@@ -14,6 +14,8 @@ func usage(int) (cpu time.Duration, resident int64, err error) { return 0, 0, er
 
 func kernelAndQueue(int) (kernel, queued time.Duration, err error) { return 0, 0, errNeedsLinux }
 
+func freePorts() int { return 0 }
+
 func socketDrops() (int64, error) { return 0, errNeedsLinux }
 
 func allowedCores(int) ([]int, error) { return nil, errNeedsLinux }

@@ -76,6 +76,9 @@ func Whole(ctx context.Context, s *scenario.Scenario, local Local) (*record.Reco
 	if s.AudienceProcesses > 1 && local.AudienceCommand == nil {
 		return nil, errors.New("only `spillway-lab run` plays a scenario with audience_processes")
 	}
+	if err := checkPorts(s, freePorts()); err != nil {
+		return nil, err
+	}
 	fleet, err := startFleet(ctx, s, local)
 	if err != nil {
 		return nil, err

@@ -42,6 +42,8 @@ const (
 	worseRatio, byChance = 1.5, 1e-4
 	// leastViewers must suffer at the edge, and as many must be watching at its peers.
 	leastViewers = 3
+	// From crowdedFrom of its processor, the size of an edge's audience may be all that is wrong with it.
+	crowdedFrom = 0.75
 	// One edge in leftOneIn may be left at a time.
 	leftOneIn = 5
 	// Half of an edge's peers must have reported since its trouble began, or enoughWitnesses of them.

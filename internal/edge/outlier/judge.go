@@ -93,19 +93,20 @@ func (j *Judge) decide(now mono.Time, self Edge, own Counts, peers []Edge) Verdi
 
 // isWorse reports whether at least half of the edge's viewers suffer, and clearly more than elsewhere since some moment. An edge on trial has to prove itself,
 // so however few will do. One that is short because it has far more viewers than its peers is only full: they would fare no better with those.
+// So is one whose processor is crowded, unless they have seats for all of its viewers.
 func (j *Judge) isWorse(self Edge, suffering share, peers []Edge, since mono.Time) bool {
 	if suffering.bad == 0 || 2*suffering.bad < suffering.of {
 		return false
 	}
 	heard := witnesses(peers, since)
-	others, room := troubledAt(heard...), 0
+	others, room, seats := troubledAt(heard...), 0, 0
 	for _, e := range peers {
-		if !e.Short && !e.Doubted {
+		if seats += signal.TotalOf(e.Zone, e.Load).Room; !e.Short && !e.Doubted {
 			room += max(e.Limit(true)-e.Viewers, 0)
 		}
 	}
 	switch {
-	case others.of < leastViewers, room == 0:
+	case others.of < leastViewers, room == 0, self.ProcessorBusy >= crowdedFrom && seats < self.Viewers:
 		return false
 	case self.Short && self.Viewers*len(heard) > 2*others.of:
 		return false

@@ -120,6 +120,24 @@ func TestOldLoadsSingleNoEdgeOut(t *testing.T) {
 	}
 }
 
+func TestACrowdedEdgeIsLeftOnlyForFreeSeats(t *testing.T) {
+	for _, test := range []struct {
+		busy            float64
+		seats, degraded int
+	}{{0.9, 1200, 0}, {0.9, 2000, 1}, {0.5, 1200, 1}} {
+		z, degraded := newZone(4, 1000), 0
+		for i := range z.edges {
+			z.edges[i].Seats, z.edges[i].ProcessorBusy = test.seats, test.busy
+		}
+		for range 20 {
+			_, degraded = z.step(func(edge int) int { return max(1-edge, 0) * 1000 })
+		}
+		if degraded != test.degraded {
+			t.Errorf("%+v: %d edges are degraded", test, degraded)
+		}
+	}
+}
+
 func TestAFifthOfAZoneIsLeftAtMost(t *testing.T) {
 	for edges, want := range map[int]int{2: 1, 5: 1, 9: 1, 10: 2, 20: 4} {
 		z, most := newZone(edges, 100), 0

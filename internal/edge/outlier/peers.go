@@ -13,7 +13,9 @@ import (
 type Edge struct {
 	Name, Zone string
 	signal.Load
-	At mono.Time // when it measured that load. Only a Judge reads it
+	// Only a Judge reads the rest.
+	At            mono.Time // when it measured that load
+	ProcessorBusy float64   // the share that its viewers want; known only of the judge's own edge
 }
 
 // Peers returns the edges in service that one is compared with: the others of its zone, or of the fleet if it is alone there.
