@@ -180,10 +180,10 @@ func (a *agent) answer(now mono.Time, from transport.Candidate, request *stun.Me
 }
 
 // follow moves to a backup edge that has nominated itself. As in Firefox, that must come later in the answer than the present path,
-// so a nomination that is replayed or late moves nothing.
+// so a nomination that is replayed or late moves nothing. The last edge may yet answer the checks that it was sent, and those answers mean nothing.
 func (a *agent) follow(now mono.Time, to transport.Candidate) {
 	if slices.Index(a.candidates, to) > slices.Index(a.candidates, a.path) {
-		a.path, a.heard = to, now
+		a.path, a.heard, a.sent = to, now, nil
 	}
 }
 

@@ -1,8 +1,11 @@
 package dial
 
 import (
+	"net/netip"
 	"testing"
 	"time"
+
+	"github.com/pion/stun/v4"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/rtc/transport"
@@ -29,5 +32,18 @@ func TestAHandshakeThatWaitsChecksSeldomWhileAnsweredAndOftenWhileNot(t *testing
 		if wire.sent < want[0] || wire.sent > want[1] {
 			t.Errorf("answered %v: %d checks in a second, want %d to %d", answered, wire.sent, want[0], want[1])
 		}
+	}
+}
+
+func TestAnEdgeThatWakesAndAnswersOldChecksPromptsNoNewOnes(t *testing.T) {
+	wire := new(countingWire)
+	stopped, backup := transport.Candidate{Addr: netip.MustParseAddrPort("192.0.2.1:5004")}, transport.Candidate{Addr: netip.MustParseAddrPort("192.0.2.2:5004")}
+	a := agent{wire: wire, candidates: []transport.Candidate{stopped, backup}, path: stopped, selected: true, secured: true}
+	a.check(mono.Start)
+	answer := stun.MustBuild(stun.NewTransactionIDSetter(a.sent[0].id), stun.BindingSuccess, stun.NewShortTermIntegrity(a.remote.Password))
+	a.follow(mono.Start.Add(time.Second), backup)
+	a.confirm(mono.Start.Add(10*time.Second), stopped, answer)
+	if wire.sent != 1 || a.rtt != 0 {
+		t.Errorf("%d checks have been sent, and the round trip is %v", wire.sent, a.rtt)
 	}
 }
