@@ -1,6 +1,7 @@
 package cover
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -110,14 +111,16 @@ func (c *Cover) beginToRaise(now mono.Time) {
 	if lapse == mono.Never || now >= deadline {
 		return
 	}
+	raiseAt, roundTrip := deadline.Add(-lease.FlagWithin), cmp.Or(c.sender.RoundTrip(), lease.FlagWithin)
 	switch cutBy := lapse.Add(-overdue); {
 	case now < cutBy:
 	case c.conn.Heard() < cutBy:
-		if now.Sub(f.sentAt) >= budget.FlagGap {
+		// The renewal may only be in a queue, which a check of every viewer would lengthen. So none is sent before its answer is needed.
+		if now >= raiseAt.Add(-roundTrip) && now.Sub(f.sentAt) >= budget.FlagGap {
 			f.sentAt = now
 			c.conn.Check()
 		}
-	case now >= deadline.Add(-lease.FlagWithin) && c.sender.SenderHeardAt() >= cutBy && now < c.backups.LeaseEndUnderFlag(c.conn.Counts().Packets) &&
+	case now >= raiseAt && c.sender.SenderHeardAt() >= cutBy && now < c.backups.LeaseEndUnderFlag(c.conn.Counts().Packets) &&
 		(c.overlaps || c.backups.LeavePacts()):
 		c.flagStage, c.flag = flagRaising, flag{reading: transport.NewFlagReading(), deadline: deadline}
 	}

@@ -70,6 +70,9 @@ func (tx *Sender) Appeal(now mono.Time, conn interface{ WriteRTCP(compound []byt
 	conn.WriteRTCP(tx.shard.reports)
 }
 
+// RoundTrip returns that to the viewer without a queue, or zero if it is not known.
+func (tx *Sender) RoundTrip() time.Duration { return tx.link.RoundTrip() }
+
 // SenderHeardAt returns when the origin had the main stream's latest frame, or zero.
 func (tx *Sender) SenderHeardAt() mono.Time {
 	if p := tx.main().frames.Publication(); p != nil {
