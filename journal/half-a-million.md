@@ -81,7 +81,7 @@ The violations were P1 379, P2 2, P4 65, P5 1,382, P6 345 and P7 27.
 | Finding | Outcome |
 |---|---|
 | 1,351 of the P5 violations were all the stock players of two edges, which [the lab had failed to pause](bugs/slowed-node-escapes-a-pause.md) | The lab is fixed. It also shows [a known defect](bugs/backup-and-arbiter-fail-together.md) at its worst: an edge that outlives the rest of its zone loses its stock players |
-| Two seconds after the zone woke, 13 edges of the others were degraded at once, and handed over 40,000 viewers. Witnesses who then crossed a tunnel lost packets | [Open](bugs/waking-zone-freezes-the-others.md) |
+| Two seconds after the zone woke, 13 edges of the others were degraded at once, and handed over 40,000 viewers. Witnesses who then crossed a tunnel lost packets | [Traced, and fixed in simulation](bugs/waking-zone-freezes-the-others.md) |
 | Five edges were degraded as they took the lost zone's viewers | Not traced. Some edges were being slowed on purpose |
 
 **The next question** was whether the same run passes with the lab's fix, and with the recalls of the returned edges paced.

@@ -85,7 +85,7 @@ func (l *line) tend(now mono.Time) mono.Time {
 		}
 		l.call(now)
 	}
-	limit := s.loop.Clock.After(l.calledRun, budget.CallTimeout)
+	limit := s.loop.Clock.After(l.calledRun, budget.CallLimit(p.RoundTrip))
 	if !l.connected {
 		limit = s.loop.Clock.After(l.calledRun, budget.DialTimeout)
 	}

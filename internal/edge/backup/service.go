@@ -122,6 +122,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 	}
 	s.backup.DropLapsedPromises(now)
 	s.choice.Review(now)
+	s.owner.SetDraining(!s.edge.Condition().Willing)
 	s.owner.RestoreBackups(now)
 	s.backup.ReviewArbiters()
 	s.owner.ReviewPacts(now)

@@ -11,7 +11,7 @@ import (
 const (
 	// MaxRoundTrip is the longest at which renewals are granted before the owner would claim the pact.
 	MaxRoundTrip = 120 * time.Millisecond
-	// FarRoundTrip is the longest to a backup in another zone, whose pact has an Extension. A call that loses a packet must still end within CallTimeout.
+	// FarRoundTrip is the longest to a backup in another zone, whose pact has an Extension. A call that loses one packet must still end within a second.
 	FarRoundTrip = CallTimeout * 35 / 100
 	// NearRoundTrip is the longest that a keyframe may wait for, since a playout buffer hides it.
 	NearRoundTrip = 15 * time.Millisecond
@@ -22,6 +22,13 @@ const (
 func Extension(roundTrip time.Duration) (term, patience time.Duration) {
 	term = lease.Extension(roundTrip)
 	return term, 2*roundTrip + (term-roundTrip)/3
+}
+
+// CallLimit returns how long a call may take on an open connection. A far node's may lose a packet twice, since connecting again
+// would take longer still, and the sessions of its pact would have no backup there meanwhile.
+func CallLimit(roundTrip time.Duration) time.Duration {
+	const trips = 7
+	return min(max(CallTimeout, trips*roundTrip), DialTimeout)
 }
 
 // When a side of a pact takes the other for failed.
@@ -102,7 +109,7 @@ const (
 
 // Calls to other nodes.
 const (
-	// CallTimeout bounds each call.
+	// CallTimeout bounds a call to a near node.
 	CallTimeout = time.Second
 	// DialTimeout bounds one that must connect first.
 	DialTimeout = 2 * CallTimeout
@@ -166,6 +173,18 @@ const (
 	FirstRecallPause = time.Second
 	// LongestRecallPause is where the doubling ends.
 	LongestRecallPause = 20 * time.Second
+)
+
+// The pace at which sessions get their backups again.
+const (
+	// RepairBurst sessions need not wait. Their packets are no load on any link.
+	RepairBurst = 16
+	// RepairWithin is how long it takes for each of an edge's sessions to have a turn, however late its calls are. That adds a tenth to a thin stream's packets.
+	RepairWithin = 10 * time.Second
+	// QueueLimit is how much longer than the round trip a call may take and still be prompt.
+	QueueLimit = lease.RenewInterval / 4
+	// TurnTime is how long a turn lasts. A session that is recalled enters its pact within the same one.
+	TurnTime = 2 * time.Second
 )
 
 // Hand-overs.

@@ -26,8 +26,9 @@ type backupPeer struct {
 
 	outbox
 
-	side lease.Owner
-	pact *pact // nil unless one is open
+	side    lease.Owner
+	pact    *pact // nil unless one is open
+	resumes bool  // the next will be resumed
 
 	newsUntil       mono.Time // it is called as often as in a pact until then
 	handshakesUntil mono.Time // a pact without sessions stays open until then
@@ -77,6 +78,7 @@ func (o *Owner) Publish(now mono.Time, of *peer.Peer) (changed bool) {
 	if last := p.view.Load(); view != *last {
 		if view.usable && (!last.usable || last.process != view.process) {
 			o.peers.ReviewAt, o.sweepAt = 0, 0 // sessions may have a vacant place there
+			p.resumes = true
 		}
 		p.view.Store(new(view))
 		return true

@@ -150,6 +150,8 @@ func (l *leases) enrol(now mono.Time, owned *session, sealed uint64) time.Durati
 		p := lineup.peers[i]
 		switch t := p.view.Load().pact; {
 		case l.leaves(now, r):
+		case t != nil && l.bonds[r] == nil && !l.mayEnterYet(now, owned, r, t):
+			waits = true
 		case t != nil && t.id.Backup == lineup.Places[i].Process && (l.bonds[r] != nil || l.mayEnter(now, t)):
 			pacts[r], places[r] = t, i
 		case l.bonds[r] == nil:

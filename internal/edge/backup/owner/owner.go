@@ -38,6 +38,9 @@ type Owner struct {
 	backups    []*backupPeer // by the peer's index
 	sessions   map[string]*session
 	sweepAt    mono.Time // when to look over all the sessions' backups
+	pace       pace
+	recallable []*session // that await their turn
+	draining   bool
 	handedOver atomic.Int64
 	hurried    atomic.Bool
 }
@@ -52,27 +55,21 @@ func (o *Owner) Use(policy choice.Policy) { o.choice = policy }
 
 // Step opens, claims and closes pacts. It returns when it next has something to do.
 func (o *Owner) Step(now mono.Time) mono.Time {
-	next := mono.Never
+	next := o.restoreInTurn(now)
 	for p := range o.peers.All() {
 		next = min(next, o.backups[p.Index].tendPact(now))
 	}
 	return next
 }
 
-// RestoreBackups asks the edges that should stand by for a session, and do not, if that is due.
-func (o *Owner) RestoreBackups(now mono.Time) {
-	if now >= o.sweepAt {
-		o.sweepAt = now.Add(budget.SweepInterval)
-		for _, owned := range o.sessions {
-			o.restore(now, owned)
-		}
-	}
-}
-
-// ReviewPacts ends those that could have better arbiters.
+// ReviewPacts ends those that could have better arbiters, for about as many sessions as will have a turn before the next review.
 func (o *Owner) ReviewPacts(now mono.Time) {
+	room := int64(0)
+	if o.pace.idle() {
+		room = max(budget.RepairBurst, int64(len(o.sessions))*int64(budget.ReviewInterval)/int64(budget.RepairWithin))
+	}
 	for p := range o.peers.All() {
-		o.backups[p.Index].reviewPact(now)
+		room -= o.backups[p.Index].reviewPact(now, room > 0)
 	}
 }
 

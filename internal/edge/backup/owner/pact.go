@@ -24,6 +24,7 @@ type pact struct {
 	arbiters     []message.Arbiter
 	patience     time.Duration // after which the owner claims it
 	outlivesZone bool          // its backup could win it after the loss of the owner's whole zone, if it could call the other arbiters
+	resumed      bool          // its backup has been away, or the last pact was ended for this one. Sessions take turns to enter it
 
 	// Shards use these.
 	until       atomic.Int64                   // as lease.Owner.SendUntil
@@ -142,20 +143,23 @@ func (p *backupPeer) openPact(now mono.Time) {
 	p.pact = &pact{
 		id: p.side.Pact(), arbiters: arbiters, panel: o.peers.NewPanel(arbiters), bonds: map[message.HoldID]*bond{},
 		patience: budget.OwnerPatience + longerPatience, outlivesZone: p.Extends && o.peers.CouldWinAlone(p.Peer, arbiters, nil),
-		usedAt: now, openedAt: now, renewedAt: o.loop.Clock.Now(), closed: make(chan struct{}),
+		usedAt: now, openedAt: now, renewedAt: o.loop.Clock.Now(), closed: make(chan struct{}), resumed: p.resumes,
 	}
+	p.resumes = false
 }
 
-// reviewPact ends an open pact if its sessions would then get a better panel.
-func (p *backupPeer) reviewPact(now mono.Time) {
+// reviewPact ends an open pact, if it may, whose sessions would then get a better panel. It returns how many those are.
+func (p *backupPeer) reviewPact(now mono.Time, mayEnd bool) (sessions int64) {
 	t := p.pact
 	if t == nil {
-		return
+		return 0
 	}
 	t.panel.KeepInTouch()
-	if now.Sub(t.openedAt) >= budget.LeastPactAge && p.owner.choice.HasBetterArbiters(p.Peer, t.arbiters) {
-		t.ending = true
+	if now.Sub(t.openedAt) >= budget.LeastPactAge && p.owner.choice.HasBetterArbiters(p.Peer, t.arbiters) && mayEnd {
+		t.ending, p.resumes = true, true
+		return t.size()
 	}
+	return 0
 }
 
 // urgent reports whether the next call should not wait for the usual renewal.

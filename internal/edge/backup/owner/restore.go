@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/budget"
 	"spillway.example/spillway/internal/edge/backup/message"
+	"spillway.example/spillway/internal/edge/lease"
 )
 
 // A session keeps its places for life, since its client can be told of no others. A failure only leaves a place without a standby,
@@ -19,11 +20,45 @@ type recalls struct {
 	dueAt mono.Time
 }
 
-// restore keeps in touch with a session's other edges, and asks those that do not stand by to do so, one at a time.
-func (o *Owner) restore(now mono.Time, owned *session) {
-	if owned.onProbation.Load() {
+// RestoreBackups asks the edges that should stand by for a session, and do not, if that is due. Sessions that no backup covers have their turns first.
+func (o *Owner) RestoreBackups(now mono.Time) {
+	if now < o.sweepAt {
 		return
 	}
+	o.sweepAt = now.Add(budget.SweepInterval)
+	o.pace.refill(now, len(o.sessions), o.callsAreLate)
+	var exposed, covered []*session
+	for _, owned := range o.sessions {
+		switch {
+		case o.restore(now, owned):
+		case owned.leased[lease.First].Load() == nil && owned.leased[lease.Second].Load() == nil:
+			exposed = append(exposed, owned)
+		default:
+			covered = append(covered, owned)
+		}
+	}
+	o.recallable = slices.Concat(exposed, covered)
+}
+
+// restoreInTurn goes on with those that have had to wait. It returns when to call it again.
+func (o *Owner) restoreInTurn(now mono.Time) mono.Time {
+	o.pace.refill(now, len(o.sessions), o.callsAreLate)
+	for ; len(o.recallable) > 0; o.recallable = o.recallable[1:] {
+		if owned := o.recallable[0]; !owned.gone && !o.restore(now, owned) {
+			return o.pace.beatAt
+		}
+	}
+	o.recallable = nil
+	return mono.Never
+}
+
+// restore keeps in touch with a session's other edges, and asks those that do not stand by to do so, one at a time.
+// It reports false if the session must wait for its turn.
+func (o *Owner) restore(now mono.Time, owned *session) (done bool) {
+	if owned.onProbation.Load() {
+		return true
+	}
+	done = true
 	l := owned.lineup.Load()
 	for _, i := range l.others() {
 		p, tries := l.peers[i], &owned.recalls[i]
@@ -37,10 +72,14 @@ func (o *Owner) restore(now mono.Time, owned *session) {
 		if viewer := owned.viewer.Load(); viewer != nil && (!message.LeadTo(paths, *viewer) || tries.pause > 0) && l.mayFollowTo(i) {
 			paths = append(message.LikelyPaths(*viewer, p.Candidates), paths...)
 		}
-		if paths != nil {
+		if paths != nil && !o.takesTurn(owned) {
+			done = false
+		} else if paths != nil {
+			owned.noteTurn(now)
 			p.introduce(&introduction{Introduction: message.Introduction{Description: owned.description, Paths: paths, Selected: i == l.Selected && (i > l.Owner || owned.unseated)}, session: owned, place: i})
 		}
 	}
+	return done
 }
 
 // begin notes that a standby has begun to look for the viewer.

@@ -19,6 +19,7 @@ type session struct {
 	viewer      atomic.Pointer[netip.AddrPort]         // where this edge reaches it; the session's shard writes it
 	leased      [lease.MaxBackups]atomic.Pointer[bond] // those whose backups have the keys and a path; likewise
 	heardAt     atomic.Int64                           // when a backup was first known to have heard the viewer
+	turnUntil   atomic.Int64                           // until when it may enter a resumed pact without another turn
 	aborted     atomic.Bool                            // its backups are to end its handshake when they are dismissed
 	onProbation atomic.Bool                            // its other edges are left alone, since the last owner may still have it
 	recalls     []recalls                              // by place

@@ -114,6 +114,9 @@ func (p *Peer) InRange() bool {
 // Distance returns the round trip to the peer. A route can grow longer, so only recent calls count.
 func (p *Peer) Distance() time.Duration { return max(p.RoundTrip, slices.Min(p.trips[:])) }
 
+// Queued returns how much longer the latest answered call took than the quickest.
+func (p *Peer) Queued() time.Duration { return p.trips[0] - p.RoundTrip }
+
 // CouldWin reports whether the peer would win a pact as its backup, with the votes of all the arbiters that it can call.
 func (p *Peer) CouldWin(arbiters []message.Arbiter) bool {
 	return electsBackup(arbiters, func(node string) bool { return !slices.Contains(p.Unheard, node) })
