@@ -15,4 +15,7 @@ Calls and handshakes then share what is left. This is read from the cores' figur
 So the shards are not the whole cause. The idle edges of that schedule use 60 to 78% of their cores, and the calls about backups grow with every join. A cure must slow those calls while joins wait, or stop granting sessions sooner.
 In a traced seed, the edge's media port had not answered a granted viewer within 1.3 s, which is before any flight.
 
-**Tests.** `TestKnownIssues/busy-calls-starve-handshakes` has calls thirty times as costly, and is expected to fail. It shows in 16 seeds of 20. `cores-are-outrun` now has calls at their measured cost, and passed 30 seeds of 30.
+**One part is fixed.** `collapse-kill-one` failed 11 seeds of 40 on P5. An edge had granted 90 offers in 0.3 s, and then answered only 50 to 70 flights a second, since its door went on taking connections. Some handshakes took 2.8 s.
+A connection's turn is short, and the work of its request comes afterwards, outside the queue. New connections now wait while the first join in the queue is 0.6 s old. None of the 40 seeds then failed. The schedule below still fails 15 of 20.
+
+**Tests.** `TestConnectionsWaitForAHandshakeThatIsOverdue`. `TestKnownIssues/busy-calls-starve-handshakes` has calls thirty times as costly, and is expected to fail. It shows in 16 seeds of 20. `cores-are-outrun` now has calls at their measured cost, and passed 30 seeds of 30.

@@ -248,3 +248,19 @@ func TestARefusedMoverDoesNotWaitBehindACrowdOfNewcomers(t *testing.T) {
 		t.Errorf("it is told to wait for %v", wait)
 	}
 }
+
+func TestConnectionsWaitForAHandshakeThatIsOverdue(t *testing.T) {
+	const joins, step = 50, 10 * ms
+	n := run(t, 1, step, false, func(n *node) {
+		n.offerStep = ms / 10
+		n.arrive(joins, 0)
+		n.flood(3 * time.Second)
+	})
+	// Until then, connections take half of the time.
+	if slowest, limit := slices.Max(n.took), 2*joins*step+overdueAfter/2+100*ms; len(n.took) != joins || slowest > limit {
+		t.Errorf("%d joins took up to %v, where all should end within %v", len(n.took), slowest, limit)
+	}
+	if n.connections < 150 {
+		t.Errorf("only %d connections were taken", n.connections)
+	}
+}
