@@ -80,11 +80,12 @@ func TestRealStreamsDecodeTheSameWithoutTheirUpperLevels(t *testing.T) {
 		ivf                func(*testing.T) []byte
 		disposable, middle float64 // shares of its frames
 	}
+	// A negative -cpu-used fixes the speed. With a positive one, libvpx goes by the clock, and makes another clip each time.
 	clips := map[string]clip{
-		"libvpx for low delay":                 {ivf: libvpx("-deadline realtime -cpu-used 8")},
+		"libvpx for low delay":                 {ivf: libvpx("-deadline realtime -cpu-used -8")},
 		"libvpx with split vectors":            {ivf: libvpx("-deadline good -cpu-used 0")},
-		"levels that keep their probabilities": {ivf: libvpx("-deadline realtime -cpu-used 4" + threeLevels)},
-		"levels that keep nothing":             {libvpx("-deadline realtime -cpu-used 4 -error-resilient default" + threeLevels), 0.5, 0.25},
+		"levels that keep their probabilities": {ivf: libvpx("-deadline realtime -cpu-used -4" + threeLevels)},
+		"levels that keep nothing":             {libvpx("-deadline realtime -cpu-used -4 -error-resilient default" + threeLevels), 0.5, 0.25},
 	}
 	for _, path := range testkit.Must(filepath.Glob(*layeredClips)) {
 		c := clip{func(*testing.T) []byte { return testkit.Must(os.ReadFile(path)) }, 0.5, 0.25}
