@@ -173,9 +173,22 @@ func (j *judge) stream(stream status.Stream) {
 	if !slices.ContainsFunc(stream.Senders, func(s status.Sender) bool { return s.State == signal.StandingBy && s.Origin != onAir.Origin }) {
 		j.fail(name, "it has no standby at another origin", "Publish it twice, each time with priority= and apart (docs/publish/standby.md).")
 	}
+	if gateway := j.gatewayOf(onAir); gateway != "" && !slices.ContainsFunc(stream.Senders, func(s status.Sender) bool { return j.gatewayOf(s) != gateway }) {
+		j.fail(name, "all its senders come from the gateway "+gateway, "Send it to a standby gateway on another machine too (docs/publish/rtmp-and-srt.md).")
+	}
 	for _, standby := range Measurable(stream) {
 		j.trail(name, onAir, standby)
 	}
+}
+
+// gatewayOf returns the gateway that publishes a sender, or "" if none does. A stream's encoders differ in their priorities.
+func (j *judge) gatewayOf(s status.Sender) string {
+	for _, feed := range j.Feeds {
+		if feed.State.Runs() && feed.Broadcast == s.Broadcast && feed.Stream == s.Stream && feed.Priority == s.Rank() {
+			return feed.Gateway
+		}
+	}
+	return ""
 }
 
 // Measurable returns a stream's standbys whose trail rests on what somebody has stated. The origins themselves measure a connection of the same encoder.

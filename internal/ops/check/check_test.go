@@ -27,6 +27,10 @@ func soundFleet() (nodes []status.Node) {
 	return nodes
 }
 
+func feedFrom(gateway string, priority int) []status.Feed {
+	return []status.Feed{{Broadcast: "cup", Stream: "game", Heard: time.Now(), FeedReport: status.FeedReport{Gateway: gateway, Priority: priority, State: status.FeedPassing}}}
+}
+
 func TestEachFaultIsFoundWithItsRemedy(t *testing.T) {
 	for _, test := range []struct {
 		spoil   func([]status.Node)
@@ -46,6 +50,13 @@ func TestEachFaultIsFoundWithItsRemedy(t *testing.T) {
 		{spoil: func(n []status.Node) {
 			n[0].Feeds = []status.Feed{{Broadcast: "cup", Stream: "cam", Heard: time.Now(), FeedReport: status.FeedReport{Gateway: "truck", State: status.FeedRefused, Detail: "send H.264"}}}
 		}, want: "FAIL, cup/cam: its feed at the gateway truck is refused\n  send H.264"},
+		{spoil: func(n []status.Node) {
+			n[0].Feeds, n[1].Senders[0].Priority = feedFrom("truck", 2), new(2)
+			n[1].Senders[0].TrailUnstated = true
+		}, want: "FAIL, cup/game: all its senders come from the gateway truck"},
+		{spoil: func(n []status.Node) { n[0].Feeds = feedFrom("truck", 2) }}, // the standby sends WHIP
+		{spoil: func(n []status.Node) { n[0].Feeds, n[1].Feeds = feedFrom("truck", 2), feedFrom("van", 1) }},
+		{spoil: func(n []status.Node) { n[0].Feeds, n[1].Feeds = feedFrom("truck", 2), feedFrom("truck", 1) }, want: "FAIL, cup/game: all its senders come from the gateway truck"},
 		{spoil: func(n []status.Node) { n[2].State = status.Unreachable }, want: "FAIL, edge-2: it does not answer"},
 		{spoil: func(n []status.Node) { n[2].HTTP, n[3].HTTP = "http://10.0.0.2", "http://10.0.0.3" }, want: "FAIL, edge-2, edge-3: its front door speaks plain HTTP"},
 		{spoil: func(n []status.Node) { n[4].Setup.Voters = 1 }, want: "FAIL, edge-4: it has fewer than three voters"},
