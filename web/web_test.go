@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path"
 	"regexp"
 	"strings"
 	"testing"
@@ -81,6 +82,16 @@ func TestThePlayerIsOneCompressedFileThatLoadsHLSOnlyWhenNeeded(t *testing.T) {
 		script := testkit.Must(io.ReadAll(testkit.Must(gzip.NewReader(response.Body))))
 		if regexp.MustCompile(`from ?["']\.`).Match(script) || !bytes.Contains(script, []byte(`import("../vendor/hls.js")`)) {
 			t.Errorf("%s imports other modules at once, or holds hls.js", path)
+		}
+	}
+}
+
+// A module that is bundled into a page has that page's address as its own.
+func TestEachBundleOfThePlayerFindsItsStylesheet(t *testing.T) {
+	for _, bundle := range []string{"/assets/player/index.js", "/assets/player/page.js", "/assets/check/page.js"} {
+		link := regexp.MustCompile(`new URL\("([^"]+\.css)",import\.meta\.url\)`).FindStringSubmatch(get(web.MountPublic, bundle, "").Body.String())
+		if link == nil || get(web.MountPublic, path.Join(path.Dir(bundle), link[1]), "").Code != http.StatusOK {
+			t.Errorf("%s does not find its stylesheet by %q", bundle, link)
 		}
 	}
 }

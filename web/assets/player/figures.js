@@ -49,9 +49,10 @@ export class Figures {
 }
 
 /** @param {any[]} stats */
-function describePath(stats) {
+export function describePath(stats) {
   const selected = stats.find((entry) => entry.type === 'transport')?.selectedCandidatePairId;
   const pair = stats.find((entry) => entry.type === 'candidate-pair' && (entry.id === selected || entry.selected));
   const remote = stats.find((entry) => entry.id === pair?.remoteCandidateId);
-  return remote ? `${remote.protocol.toUpperCase()}, ${duration((pair.currentRoundTripTime ?? 0) * 1000)}` : UNKNOWN;
+  const relayed = stats.find((entry) => entry.id === pair?.localCandidateId)?.candidateType === 'relay';
+  return remote ? `${relayed ? 'TURN' : remote.protocol.toUpperCase()}, ${duration((pair.currentRoundTripTime ?? 0) * 1000)}` : UNKNOWN;
 }

@@ -13,7 +13,7 @@ import { describe, describeBehindLive, describeReplay } from './words.js';
 
 const FIGURES_MS = 1000;
 const REWIND_S = 30;
-const STYLESHEET = new URL('player.css', import.meta.url).href;
+const STYLESHEET = new URL('../player/player.css', import.meta.url).href; // pages in other folders bundle this module too
 /** HLS brings no timed data, and what WebRTC has brought is out of date. @type {Overlays} */
 const HLS_OVERLAYS = { messages: false, captions: 'off' };
 
