@@ -61,6 +61,8 @@ func (gs *groups) step(now mono.Time, s *Sample, p *path, starved bool) {
 	} else {
 		shared |= ^edge.heard &^ (1<<(settledBins/2) - 1)
 	}
+	// Requests overflow the edge's own path for a few slots at a time. Those whose ticks fall there would pass for a group.
+	starved = starved || p.enforced() && p.requests.crowd(p.capacity()) && p.present-p.crushedAt < slotsIn(2*group)
 	heard := gs.review(now, s.Viewers, shared)
 	if !starved {
 		gs.form(now, s.Viewers, shared, heard)

@@ -62,6 +62,7 @@ type path struct {
 	strainedAt        int64 // the same for a wait that is too short to count as a queue
 	lossAt            int64 // the latest that lost more than the viewers' own links explain
 	burstLostAt       int64 // and in which that was much of a burst
+	crushedAt         int64 // the latest in which requests took most of a limit
 	enforcedAt        int64
 	fellAt            int64   // the latest cut that was more than a correction
 	probedAt          int64   // the latest in which the pace was beyond the limit
@@ -194,6 +195,7 @@ func (p *path) nextPace(s *Sample, need Rate, behind bool) Rate {
 	}
 	c := p.forPace()
 	if p.requests.crush(c) {
+		p.crushedAt = p.present
 		p.pacer.resting = max(p.pacer.resting, cruiseFor) // a probe on top of them would only lose packets
 	}
 	p.pacer.gentle = p.exact()
