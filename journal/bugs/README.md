@@ -728,3 +728,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Zero bytes in a secret file were taken for a secret](zeros-for-a-secret.md)
 - [Zeros in a playlist pass as a comment](zeros-in-a-playlist-pass-as-a-comment.md)
+- [The check passed a stream that had only one gateway](check-passes-a-lone-gateway.md)
+- [The player on the device check had no stylesheet](device-check-has-no-stylesheet.md)
+- [A relayed path was shown as UDP](relayed-path-is-shown-as-udp.md)
+- [A test of VP8 failed by chance on a busy machine](libvpx-goes-by-the-clock.md)
