@@ -33,4 +33,12 @@ It stays a standby meanwhile, so the owner's next pact ends the wait and needs n
 - A sender that first appears on the far side after 1.5 s, while the cut lasts, has the backup nominate itself. It then sees the appeal and sends nothing, but the viewer's feedback may not return to the owner. This was not run.
 - If a zone is really lost with the only sender, nobody answers its players' consent checks until a sender is back. If the zone comes back first, they wait 4.25 s longer.
 
+**Looked at again, and not built.**
+
+| Option | Why not |
+|---|---|
+| Both backups at home for a client that can hear no appeal, as in release 0.7.1 | It would then go dark with its zone, which we take to be commoner than a cut with a sender inside. `--zone-only` makes that choice. Pion's offer also does not say whether the program reads its RTCP |
+| The flag alone for such a client | The nomination writes the same bit, and no ICE check reads and writes it in one step. So nothing settles the indexes without a clock, and the owner would have to stop with its lease of packets |
+| Appeals on several streams: the owner needs a backing report on every video SSRC, and the backup on any one | That seems safe, by the same argument for each SSRC. But the owner loses if one stream's sender is beyond the cut, and the jump needs a keyframe of each stream. It needs the exhaustive check first |
+
 **Tests.** The schedules `zone-is-cut-off`, `zone-is-cut-off-with-its-viewers`, `zone-is-cut-off-with-the-only-sender` and `zone-is-lost-with-the-only-sender`. Those that end in `-unflagged` lose the checks that raise the flag.

@@ -32,3 +32,16 @@ That tester and two others left these leads, none of which was traced:
 Testers of the later fixes left two more. Only 14 of 38 sessions were covered 6 to 8 s after a cut of half a second. One newcomer waited 4.3 s during two faults.
 
 [Ten campaigns at 21062215](../last-checks.md#a-record-with-fresh-seeds) have further findings, most of which were traced.
+
+Eleven campaigns at 14c28157 (seeds 59101 to 59111; 3,000 viewers and 10 million frames) showed no damaged, repeated or reordered frame. Three found nothing. None of these was traced:
+
+| Seeds | Finding |
+|---|---|
+| 59109 | A broadcast's total of sessions fell from 252 to 174, and stayed too low, after an edge drained and the origin was killed 0.4 s later. Doors also said that an edge was being emptied while another served |
+| 59102, 59103, 59106 | Stock viewers froze for 6 to 8 s, in a split or as their edge paused together with another fault. Two lost their video for good |
+| 59104 | Both edges of a fleet lost power together, and all their stock viewers stayed dark, as they must |
+| 59106, 59108, 59109 | Under half of the sessions counted as covered, 6 to 18 s after a fault. The checker leaves out those that are covered in the interim, which may be all of it |
+| 59110, 59111 | In a split, two of our clients lacked a stream for 6.5 s, and nobody had one for 8 s |
+| 59102 | The count of viewers was half of the true one, 17 s after a standby sender was cut off |
+
+Of 500 seeds each of `outlive-zones` and `outlive-unwell-edges` at 78928a90, one failed. In seed 105 of the second, one session was not covered after the calm period. A client had opened a new session a second before.
