@@ -50,7 +50,7 @@ func (c *Cover) followWitness() {
 // beginProbation is for a session whose last owner may appeal.
 func (c *Cover) beginProbation(m backup.Migration) {
 	c.backups.BeginProbation(m.Sealed)
-	c.appeal.unopposedUntil = m.FlagReadAt.Add(budget.FlagNotice - budget.FeedbackWait)
+	c.appeal.unopposedUntil = m.UnopposedAt.Add(budget.FlagNotice - budget.FeedbackWait)
 }
 
 // yieldsToAppeal holds a late takeover's media back until a report shows that the last owner has made no appeal, and ends the session if it has.

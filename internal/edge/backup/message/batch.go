@@ -4,6 +4,8 @@ package message
 const (
 	// MaxBatch sessions of the largest kind fit in one call.
 	MaxBatch = 64
+	// MaxLeases of the largest kind do too.
+	MaxLeases = 2 * MaxBatch
 	// MaxNews short reports on sessions do too.
 	MaxNews = 1024
 )

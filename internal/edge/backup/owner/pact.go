@@ -15,9 +15,6 @@ import (
 	"spillway.example/spillway/internal/edge/lease"
 )
 
-// maxLeases of the largest kind fit in one call.
-const maxLeases = 2 * message.MaxBatch
-
 // pact is the owner's record of an open pact and its sessions.
 type pact struct {
 	id           lease.Pact
@@ -183,7 +180,7 @@ func (t *pact) renewal(r lease.Renewal, node string) *message.Renewal {
 	if !t.renewed {
 		renewal.Panel, renewal.Node, renewal.Allowance = t.arbiters, node, t.patience-budget.OwnerPatience
 	}
-	renewal.Leases = make([]message.Lease, min(len(t.asks), maxLeases))
+	renewal.Leases = make([]message.Lease, min(len(t.asks), message.MaxLeases))
 	for i := range renewal.Leases {
 		renewal.Leases[i] = *t.asks[i].lease
 	}

@@ -38,7 +38,7 @@ func (t *Takeover) readFlag(now mono.Time) error {
 		if f.downAt != 0 {
 			patience = budget.FlagPatienceAgain
 		}
-		t.migration.FlagReadAt = now
+		t.migration.UnopposedAt = now
 		*f = flagCheck{reading: transport.NewFlagReading(), ends: max(t.migration.NominationsEnd(now), now.Add(patience))}
 	case f.reading.Flag() == transport.FlagDown:
 		f.downAt = cmp.Or(f.downAt, now)

@@ -65,6 +65,7 @@ func (b *Backup) Grant(connection context.Context, now mono.Time, request *messa
 	b.judge(now, request.Proposals, reply.Condition.Room-len(b.arriving), reply.Verdicts)
 	if o := b.owners[request.From]; request.Renewal != nil {
 		b.renew(now, o, request.Renewal, reply)
+		o.noteRenewal(connection, now, len(request.Renewal.Leases), reply.Answer == lease.Granted)
 		b.noteConnection(connection, o)
 	}
 }

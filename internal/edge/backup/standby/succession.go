@@ -91,7 +91,8 @@ func (b *Backup) Contest(now mono.Time) (takeovers []*Takeover, next mono.Time) 
 			case b.leavesToAppeal(r, c.won.StoppedAt):
 				b.awaitSender(r, c.won)
 			case r.hold.Inherit(c.won.Pact):
-				takeovers = append(takeovers, b.takeover(r, c.won.StoppedAt, false))
+				t := b.takeover(r, c.won.StoppedAt, false)
+				t.migration.UnopposedAt, takeovers = r.owner.unopposedAt(c.won.Pact), append(takeovers, t)
 			}
 		}
 		return true

@@ -29,7 +29,7 @@ type Migration struct {
 	Viewing      *message.Viewing
 	Sealed       uint64         // the count of packets to go on from
 	StoppedAt    mono.Time      // from when the last owner sends nothing
-	FlagReadAt   mono.Time      // since when the flag has been found down; zero if it has not been read
+	UnopposedAt  mono.Time      // when the last owner had yet to prepare an appeal; zero if that is not known
 	StatedAt     mono.Time      // when the State came
 	Postponed    time.Duration  // for how long after StoppedAt it has waited for a sender or an appeal
 	HandedOver   bool           // the State is where the last owner stopped, and not some seconds before

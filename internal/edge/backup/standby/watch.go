@@ -37,6 +37,28 @@ type ownerState struct {
 	closedAt   loop.RunTime    // when that ended; zero while it is open
 	probed     bool            // the backup has tried to connect to it since that renewal
 	paused     bool            // its machine has taken that connection, so only its process stands still
+
+	grantedAt  mono.Time // its latest renewal, if that was granted
+	completeAt mono.Time // all the changes to leases that it had made by then have come; zero if that is not known
+}
+
+// noteRenewal is called before noteConnection. A connection has one call at a time, so a renewal was sent after the one before was answered.
+func (o *ownerState) noteRenewal(connection context.Context, now mono.Time, leases int, granted bool) {
+	if o.completeAt = o.grantedAt; !granted || o.connection != connection || leases >= message.MaxLeases {
+		o.completeAt = 0
+	}
+	if o.grantedAt = now; !granted {
+		o.grantedAt = 0
+	}
+}
+
+// unopposedAt stands in for a reading of the flag once an owner's process has ended, since Firefox's stays up after its first migration.
+// An owner withdraws a session's leases before it looks at the flag for an appeal, so it had not done that for one that is still in the pact.
+func (o *ownerState) unopposedAt(pact lease.Pact) mono.Time {
+	if o.closedAt == 0 || o.side.Pact() != pact {
+		return 0
+	}
+	return o.completeAt
 }
 
 // silentAt returns when an owner will have been silent for some time, beyond what the distance between two zones explains.
