@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"time"
 
 	"spillway.example/spillway/internal/control/replica"
@@ -21,6 +22,16 @@ func (n *Node) readOrders() (err error) {
 func (n *Node) followOrders() *orders.Book {
 	book := orders.Open(n.savedOrders, n.peers(), n.obey)
 	n.runUntilClosed(book.Run)
+	if n.packager != nil {
+		n.runUntilClosed(func(ctx context.Context) {
+			select {
+			case <-ctx.Done():
+			case <-n.packager.NeedsOrders(): // it has heard from the tree, so it has met the fleet
+				book.CatchUp(ctx)
+				n.packager.CaughtUp()
+			}
+		})
+	}
 	return book
 }
 

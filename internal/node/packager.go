@@ -57,7 +57,7 @@ func (p *plan) recorded() []string {
 // newPackager makes the node's packager, which waits for its place in the tree.
 func (n *Node) newPackager() (err error) {
 	config := packager.Config{
-		Name: n.plan.Name, Ring: n.ring, Public: n.plan.Public, Record: n.plan.Record, RecordOnly: n.plan.RecordOnly, RecordFor: n.plan.RecordFor, Log: n.log,
+		Name: n.plan.Name, Ring: n.ring, Public: n.plan.Public, Record: n.plan.Record, RecordOnly: n.plan.RecordOnly, RecordFor: n.plan.RecordFor, AwaitOrders: true, Log: n.log,
 		Alias: n.self.Alias(), Calls: n.calls, Packagers: func() []fleet.Member { return n.fleet.View().WithRole(fleet.Packager) },
 		Missed: func() []fleet.Member { return n.fleet.View().Missed },
 	}

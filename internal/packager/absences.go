@@ -45,9 +45,11 @@ func lostFrame(frame *media.Frame, ahead media.Position) recording.Lost {
 
 // lose counts a frame that no segment will have, if its stream is recorded.
 func (p *Packager) lose(id media.StreamID, lost recording.Lost, why error) {
-	if p.records(id) {
-		p.recorder.LoseFrame(id, lost, why)
-	}
+	p.held.do(func() {
+		if p.records(id) {
+			p.recorder.LoseFrame(id, lost, why)
+		}
+	})
 }
 
 // Missed implements feed.Missed.
@@ -56,18 +58,23 @@ func (p *Packager) Missed(id media.StreamID, gap feed.Gap) {
 		if gap.Kind == feed.LostEnd || gap.Kind == feed.LostStart && mono.Now().Sub(gap.At) > feed.StaleAfter {
 			p.noteMissed(id)
 		}
-		if !p.records(id) {
-			return
-		}
-		if p.absences.pending == nil {
-			p.absences.pending = map[media.StreamID][]feed.Gap{}
-		}
-		// A start that was lost is measured at the first frame.
-		gaps := slices.DeleteFunc(p.absences.pending[id], func(known feed.Gap) bool { return known.Kind == gap.Kind })
-		if p.absences.pending[id] = append(gaps, gap); !p.receives(id) && gap.Kind != feed.LostStart {
-			p.settleAbsences(id, nil)
-		}
+		live := p.receives(id)
+		p.held.do(func() { p.noteGap(id, gap, live) })
 	})
+}
+
+func (p *Packager) noteGap(id media.StreamID, gap feed.Gap, live bool) {
+	if !p.records(id) {
+		return
+	}
+	if p.absences.pending == nil {
+		p.absences.pending = map[media.StreamID][]feed.Gap{}
+	}
+	// A start that was lost is measured at the first frame.
+	gaps := slices.DeleteFunc(p.absences.pending[id], func(known feed.Gap) bool { return known.Kind == gap.Kind })
+	if p.absences.pending[id] = append(gaps, gap); !live && gap.Kind != feed.LostStart {
+		p.settleAbsences(id, nil)
+	}
 }
 
 // settleAbsences passes a stream's gaps on to the recorder, and reports whether its end is lost. The frame, if there is one, is the first after them.

@@ -39,7 +39,9 @@ type Config struct {
 	// RecordOnly has patterns, as for path.Match, of the broadcasts to record. Without any, all are.
 	RecordOnly []string
 	RecordFor  time.Duration // after which a segment is deleted; zero for never
-	Log        *slog.Logger
+	// AwaitOrders keeps the recorder waiting until CaughtUp is called.
+	AwaitOrders bool
+	Log         *slog.Logger
 
 	Alias     string                // the node's own in the fleet
 	Packagers func() []fleet.Member // the fleet's, alive or absent
@@ -71,6 +73,7 @@ type Packager struct {
 	keys     keys
 
 	absences absences
+	held     heldWork
 	orders   atomic.Pointer[map[string]Order]
 	started  atomic.Bool   // it has its tree
 	drawing  chan struct{} // full while a picture is being made
@@ -94,6 +97,7 @@ func New(config Config) (p *Packager, err error) {
 	p = &Packager{
 		config: config, absences: absences{startedAt: time.Now()}, wake: make(chan struct{}, 1), drawing: make(chan struct{}, 1), stop: func() {},
 		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{}, peers: map[string]*peer{},
+		held:    heldWork{holding: config.AwaitOrders && config.Record != "", begun: make(chan struct{})},
 		endings: newEndings(), others: newOtherRecorders(), keys: keys{ring: config.Ring, public: config.Public},
 	}
 	if config.Record != "" {
@@ -144,6 +148,7 @@ func (p *Packager) run(ctx context.Context) {
 			work()
 		}
 	}
+	p.held.release()
 	for id := range p.streams {
 		p.end(id, false)
 	}
@@ -226,7 +231,7 @@ func (p *Packager) add(id media.StreamID, frame *media.Frame, atOrigin time.Time
 	}
 	p.encode(id, s, frame)
 	p.record(id, s)
-	p.settleAbsences(id, frame)
+	p.held.do(func() { p.settleAbsences(id, frame) })
 }
 
 // end closes a stream. The tree has ended it, unless the packager is stopping.
@@ -235,22 +240,26 @@ func (p *Packager) end(id media.StreamID, byTree bool) {
 	if s := p.streams[id]; s != nil && s.state.Live() {
 		s.update(func(state *hls.Stream) { state.End(mono.Now()) })
 		p.record(id, s)
-		if lostEnd := p.settleAbsences(id, nil); p.records(id) {
-			p.recorder.End(id, byTree && !lostEnd)
-		}
-		s.take.open.Store(false)
+		p.held.do(func() {
+			if lostEnd := p.settleAbsences(id, nil); p.records(id) {
+				p.recorder.End(id, byTree && !lostEnd)
+			}
+			s.take.open.Store(false)
+		})
 	}
 }
 
 // record passes on the segments that a stream has closed, if it is recorded.
 func (p *Packager) record(id media.StreamID, s *stream) {
 	closed := s.closed
-	if s.closed = nil; p.records(id) {
+	if s.closed = nil; p.held.holds() || p.records(id) {
 		s.update(func(state *hls.Stream) { closed = state.Settle(closed, p.encoders[id].awaited()) })
 	}
-	for _, segment := range p.followOrder(id, s, closed) {
-		p.recorder.Add(id, segment)
-	}
+	p.held.do(func() {
+		for _, segment := range p.followOrder(id, s, closed) {
+			p.recorder.Add(id, segment)
+		}
+	})
 }
 
 func (p *Packager) forgetExpired() {

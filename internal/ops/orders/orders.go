@@ -109,6 +109,12 @@ func (b *Book) Run(ctx context.Context) {
 	}
 }
 
+// CatchUp obeys the latest orders of all the origins and packagers that answer. It takes at most one call's timeout for those that do not.
+func (b *Book) CatchUp(ctx context.Context) {
+	b.set.PullAll(ctx, b.keepers())
+	b.changed(nil) // another call may have merged them, and not yet have obeyed
+}
+
 // Read returns the order about a subject, which is a withdrawn one if there is none, and the nodes that may know of a later one.
 func (b *Book) Read(ctx context.Context, subject Subject) (order Order, unreached []string) {
 	unreached = b.set.PullAll(ctx, b.keepers())
