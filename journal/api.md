@@ -41,7 +41,7 @@ A join pays one look-up in a map that is nearly always empty. A reload has a new
 Every origin must know of the choice, or the primary takes the stream straight back. So a choice is refused while a running origin does not take orders. If such an origin comes later,
 the chosen sender is held off for 30 s and longer each time that it is displaced.
 
-An order is a `replica` record, and the later stamp wins. Only a node that holds one offers it to the origins and packagers, so a fleet without orders makes no new call.
+An order is a `replica` record, and the later stamp wins. Only a node that holds one offers it to the origins and packagers, so a fleet without orders makes no new call. The exception is a packager that records, which [asks once after its start](bugs/old-disk-obeys-an-old-order.md).
 
 ## Starting a recording
 
@@ -56,7 +56,7 @@ A stop keeps the slot that was open in all renditions. What lies between a stop 
 | Each edge's own disk | An autoscaler deletes those disks |
 | **One entry for each process and broadcast, on the disks of the nodes that already collect the counts** | Chosen. The rounds bring the readings, so it needs no call of its own but an offer each minute |
 
-A node saves what it has read before it answers, so its figure never falls. An edge that dies loses up to one round. In a test of three viewers, the bytes were within 10% of what the edge's socket had sent.
+A node saves what it has read before it answers, and has the keepers save it, so its figure never falls. An edge that dies loses up to one round. In a test of three viewers, the bytes were within 10% of what the edge's socket had sent.
 HLS is not counted, since a CDN serves it. There are no periods: a bill is the difference of two readings.
 
 ## Not built

@@ -49,12 +49,14 @@ func (c *Collector) KeepUsage(ctx context.Context) {
 	}
 }
 
-// Usage returns every broadcast's, by name. It is on this node's disk first, so no restart takes back what has been read.
+// Usage returns every broadcast's, by name. It is on this node's disk and the keepers' first, so a later reading is lower only if it reaches none of those.
 func (c *Collector) Usage(ctx context.Context) (all []status.Usage, unreached []string, err error) {
 	asked := slices.Concat(c.others.Running(fleet.Origin), keepers(c.others.Members().Alive, leastKeepers, 0))
 	slices.Sort(asked)
-	unreached = c.usage.PullAll(ctx, slices.Compact(asked))
+	asked = slices.Compact(asked)
+	unreached = c.usage.PullAll(ctx, asked)
 	all = usage.Sum(c.usage.All())
+	c.usage.Offer(ctx, slices.DeleteFunc(asked, func(node string) bool { return node == c.others.Name || slices.Contains(unreached, node) }))
 	if err := c.usage.Save(); err != nil {
 		return nil, nil, signal.Refuse(signal.Unavailable, "this node cannot write the usage to its disk, so ask another: %v", err)
 	}
