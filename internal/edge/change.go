@@ -78,8 +78,10 @@ func (e *Edge) Expel(ctx context.Context, session string, end audience.End) erro
 	if v == nil {
 		return errNoViewer
 	}
-	return v.change(ctx, func(mono.Time) {
-		v.visit.endsAs(end)
+	return v.change(ctx, func(now mono.Time) {
+		if v.visit.endsAs(end); v.state == serving {
+			v.sender.TellEnd(now, v.conn, signal.Reason(end))
+		}
 		v.cover.Dismiss()
 		v.session.Close()
 	})

@@ -1,13 +1,17 @@
 # A viewer that was ended gets a new session on the other side of a split
 
-State: open
+State: partly fixed
 Found by: a model tester, in [the outside check](../outside-check-0.8.md)
 
 **How it shows.** An origin and an edge are cut from the other nodes, and viewers reach both sides. Four Go clients join that edge in the split. `DELETE /api/v1/sessions/ID` at the origin answers 204 for each. Each client then asks a door of the other side and is seated there. All four were still playing after the heal, in both runs.
 A screen that `screens` has ended comes back in the same way, and is ended again within 2 s of the heal.
 
-**Cause, as seen from outside.** A client learns why its session ended only from the next door that it asks, which learns it from the session's edges. A door that reaches none of them takes the offer for a failover. With the door cut from the edge alone, or the edge killed, the backups gave the reason.
+**Cause.** A client learnt why its session ended only from the next door that it asked, which learns it from the session's edges. A door that reaches none of them takes the offer for a failover.
 
-**Options, none tried.** Give the reason in the session itself, before the goodbye. Or have the new edge ask again once the old one answers.
+**Fix.** Just before its goodbye, the edge gives `by-operator` or `too-many-screens` in the counts of at least four sender reports, as it gives the list of live streams (`rtc/bulletin/dismissal.go`). Our clients then ask no door.
+An RTCP BYE with a reason would be the usual way, but a page cannot read one. Only sessions that have asked for that list get the reports, so stock clients see no change. Other reasons need none, since every door reads them in the token.
 
-**Test.** It has none in the repository.
+**What is left.** The reports leave together, and are not repeated. A client that loses them all still asks a door, and so does a page that is given a new token, or whose browser does not show the reports. Only Chromium has been tried.
+The new edge could ask again once the old one answers. That would need a record of every failover from an edge that is out of reach, and has not been tried.
+
+**Tests.** `TestAViewerThatIsEndedLearnsWhyFromItsEdgeAndAsksNoDoor` in `internal/node`.

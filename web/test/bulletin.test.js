@@ -29,6 +29,14 @@ test('a bulletin is read from its parts in any order', () => {
   assert.equal(textOf(listOf(TEXT)), TEXT);
 });
 
+test('a bulletin gives the reason for an end, if it knows that', () => {
+  for (const [part, reason] of [[0xfe00000000000000n, 'by-operator'], [0xfe00000000000001n, 'too-many-screens'], [0xfe00000000000002n], [0xff00000000000000n]]) {
+    const bulletin = new Bulletin(0);
+    report(bulletin, 0, [...PARTS, /** @type {bigint} */ (part)]);
+    assert.deepEqual([bulletin.dismissal, bulletin.text], [reason, TEXT]);
+  }
+});
+
 test('a page asks a door only while its edge does not inform it', async (t) => {
   t.mock.method(globalThis, 'fetch', async () => Response.json({ streams: ['game'] }));
   t.mock.method(performance, 'now', () => 0);

@@ -7,6 +7,7 @@ import { Doors } from '../assets/common/doors.js';
 class SilentPeer {
   signalingState = 'stable';
   getStats = () => new Promise(() => {});
+  getReceivers = () => [];
   createOffer = this.getStats;
   setLocalDescription = this.getStats;
   close = () => (this.signalingState = 'closed');

@@ -7,6 +7,7 @@ import (
 	"github.com/pion/rtcp"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/rtc/bulletin"
 )
@@ -16,10 +17,11 @@ const followWithin = 4 * time.Second
 
 // news is what the viewer's edges have said of the live streams.
 type news struct {
-	reader   bulletin.Reader
-	list     bulletin.List
-	known    bool
-	followAt mono.Time // zero unless the list is to be acted on
+	reader    bulletin.Reader
+	list      bulletin.List
+	known     bool
+	followAt  mono.Time // zero unless the list is to be acted on
+	dismissal error     // why the viewer must ask for no other session, if its edge has said so
 }
 
 // Live returns the streams that are live, and false until an edge has said which those are.
@@ -37,6 +39,9 @@ func (s *session) readNews(now mono.Time, report *rtcp.SenderReport) {
 	}
 	if !isNews {
 		return
+	}
+	if reason, ends := part.Dismissal(); ends {
+		v.news.dismissal = &dial.RefusedError{Status: reason.Status(), Reason: string(reason), Detail: "the edge has ended the session"}
 	}
 	if text, complete := v.news.reader.Read(part); complete {
 		v.news.list, v.news.known = bulletin.Parse(text), true

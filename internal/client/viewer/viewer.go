@@ -130,6 +130,9 @@ func (v *Viewer) Tick(now mono.Time) mono.Time {
 	if !v.closed && v.lastWord.err != nil && now >= v.lastWord.at {
 		v.end(now, v.lastWord.err)
 	}
+	if !v.closed && v.news.dismissal != nil {
+		v.end(now, v.news.dismissal)
+	}
 	if v.closed {
 		return mono.Never
 	}

@@ -1,11 +1,13 @@
 package sender
 
 import (
+	"cmp"
 	"encoding/binary"
 	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/egress"
 	"spillway.example/spillway/internal/rtc/bulletin"
 )
@@ -19,6 +21,7 @@ type news struct {
 	bulletin  atomic.Pointer[bulletin.Bulletin]
 	step      int
 	steppedAt mono.Time
+	dismissal bulletin.Part // zero until the session ends
 }
 
 // WantsNews reports whether the viewer is to be told which streams are live. Any goroutine may call it, and Announce too.
@@ -28,6 +31,14 @@ func (tx *Sender) WantsNews() bool { return tx.news.wanted }
 func (tx *Sender) Announce(b *bulletin.Bulletin) {
 	if tx.news.bulletin.Load() != b {
 		tx.news.bulletin.Store(b)
+	}
+}
+
+// TellEnd tells a viewer that reads the news why its session is about to be closed, if a front door might not know.
+func (tx *Sender) TellEnd(now mono.Time, conn rtcpWriter, reason signal.Reason) {
+	if part, found := bulletin.Dismissal(reason); found && tx.news.wanted {
+		tx.news.dismissal = part
+		tx.writeReports(now, conn, true, mostCopies)
 	}
 }
 
@@ -48,7 +59,7 @@ func (tx *Sender) putNews(now mono.Time, track *egress.DownTrack, report []byte)
 	if now.Sub(n.steppedAt) >= bulletin.Step {
 		n.step, n.steppedAt = n.step+1, now
 	}
-	binary.BigEndian.PutUint64(report[countsAt:], uint64(n.bulletin.Load().Part(n.step, tx.readable(track), tx.readable(nil))))
+	binary.BigEndian.PutUint64(report[countsAt:], uint64(cmp.Or(n.dismissal, n.bulletin.Load().Part(n.step, tx.readable(track), tx.readable(nil)))))
 }
 
 // readable counts the tracks before the given one, or all, that have carried a packet. A browser shows the reports of no other.

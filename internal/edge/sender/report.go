@@ -29,6 +29,8 @@ const (
 	copyRate, mostCopies = thinRate / 2, 4
 )
 
+type rtcpWriter interface{ WriteRTCP(compound []byte) }
+
 // reportTimes is when a viewer was last sent sender reports.
 type reportTimes struct {
 	last    mono.Time // on any track
@@ -38,7 +40,7 @@ type reportTimes struct {
 
 // Report sends sender reports. They keep sound in step with the picture, and
 // tell a viewer that has had no media for a while that its edge is alive.
-func (tx *Sender) Report(now mono.Time, conn interface{ WriteRTCP(compound []byte) }) {
+func (tx *Sender) Report(now mono.Time, conn rtcpWriter) {
 	sync := tx.syncEvery(now)
 	every, copies := sync, 1
 	// On a stream of few packets, one burst of loss is as long a silence as a dead edge's.
@@ -62,6 +64,11 @@ func (tx *Sender) Report(now mono.Time, conn interface{ WriteRTCP(compound []byt
 	if unheard {
 		tx.spend(copies)
 	}
+	tx.writeReports(now, conn, all, copies)
+}
+
+// writeReports sends copies of the first stream's report, and then one for every other track if all are due.
+func (tx *Sender) writeReports(now mono.Time, conn rtcpWriter, all bool, copies int) {
 	clock, streams := tx.witness.generation.Mark(ntp.At(now)), tx.streams[:1]
 	if all {
 		tx.reports.synced, streams = now, tx.streams

@@ -62,6 +62,7 @@ export class Connection {
   #offer = '';
   #pulse = new Pulse(0);
   #nextSampleAt = 0;
+  #sampledEnd = false;
   /** The last token that the server has judged since the offer's. @type {string | undefined} */
   #renewedTo;
   #renewing = false;
@@ -166,7 +167,8 @@ export class Connection {
    * @param {number} now ms
    */
   async sample(now) {
-    if (now < this.#nextSampleAt || this.closed) return;
+    if (this.closed || (now < this.#nextSampleAt && !this.endUnread)) return;
+    this.#sampledEnd = this.ended;
     this.#nextSampleAt = now + SAMPLE_MS;
     const report = await this.#unlessClosed(() => this.peer.getStats()).catch(() => new Map());
     this.stats = [...report.values()];
@@ -221,6 +223,11 @@ export class Connection {
   /** Whether either side has hung up. */
   get ended() {
     return this.closed || ['closed', 'failed'].includes(this.peer.getReceivers()[0]?.transport?.state ?? '');
+  }
+
+  /** Whether the server has hung up since the counters were read. Its last reports may say why. */
+  get endUnread() {
+    return this.ended && !this.closed && !this.#sampledEnd;
   }
 
   /** Whether the server is being heard. */

@@ -7,6 +7,9 @@
 const MARK = 0xc0;
 const PART_BYTES = 7;
 const MAX_PARTS = 60;
+// The part of this index comes just before the edge's goodbye, and its last four bytes choose the reason.
+const DISMISSAL = 62;
+const DISMISSALS = ['by-operator', 'too-many-screens'];
 // Reports come every 4 s at least. A browser that shows none for this long may show none at all.
 const SILENT_MS = 15_000;
 // An edge repeats a change several times within this long. If its parts still do not add up, a door is asked.
@@ -18,6 +21,8 @@ export class Bulletin {
   text;
   /** Whether a report has had true counts. The session is then at an edge of release 0.7.1, or has been. */
   plain = false;
+  /** Why the viewer must ask for no other session, if the edge has said so. @type {string | undefined} */
+  dismissal;
   #data = new Uint8Array(MAX_PARTS * PART_BYTES);
   /** The latest report of each track. @type {Map<string, string>} */
   #reports = new Map();
@@ -74,6 +79,7 @@ export class Bulletin {
     const index = (packets >>> 24) - MARK;
     this.plain ||= index < 0;
     this.#heardAt = now;
+    if (index === DISMISSAL) this.dismissal ??= DISMISSALS[octets];
     if (index < 0 || index >= MAX_PARTS) return;
     const part = [packets >>> 16, packets >>> 8, packets, octets >>> 24, octets >>> 16, octets >>> 8, octets].map((byte) => byte & 0xff);
     if (part.every((byte, at) => this.#data[index * PART_BYTES + at] === byte)) return;

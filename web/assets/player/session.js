@@ -53,6 +53,8 @@ export class Session {
   #serial = 0;
   #patchBackoff = new Backoff();
   #drainSeenAt = Infinity;
+  /** @type {{refusal: Refusal, token: string | undefined} | undefined} */
+  #dismissal;
 
   /**
    * @param {Doors} doors
@@ -126,6 +128,11 @@ export class Session {
     return this.connection.reply?.token !== this.#doors.bearer;
   }
 
+  /** Why its edge has ended it, which a door beyond a network partition cannot know. A new token is for a door to judge. */
+  get dismissal() {
+    return this.#dismissal?.token === this.#doors.bearer ? this.#dismissal?.refusal : undefined;
+  }
+
   /** The edge's name for it. */
   get id() {
     return this.connection.reply && sessionPath(this.connection.reply)?.split('/').at(-1);
@@ -151,6 +158,7 @@ export class Session {
     this.edge = edge;
     this.progress.sample(now, stats);
     this.bulletin?.sample(now, stats);
+    if (this.bulletin?.dismissal) this.#dismissal ??= { refusal: new Refusal(this.bulletin.dismissal, 'the edge has ended the session'), token: this.#doors.bearer };
     this.#commentaries.follow(this.connection.stats, this.lines[0]?.video.track.id);
     for (const line of this.lines) {
       line.poll();

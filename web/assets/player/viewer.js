@@ -96,7 +96,7 @@ export class Viewer extends EventTarget {
   get #webrtcRefusal() {
     const now = performance.now();
     const ended = this.#refusal?.reason === 'full' && this.#lineup.offAir;
-    if (!this.#stage.connected) return this.#wait.excuse(now, navigator.onLine) ?? (ended ? this.#lineup.excuse : this.#refusal);
+    if (!this.#stage.connected) return this.session?.dismissal ?? this.#wait.excuse(now, navigator.onLine) ?? (ended ? this.#lineup.excuse : this.#refusal);
     const rate = this.session?.progress.tooThin(now);
     if (rate !== undefined) return new Refusal('link-too-thin', `only ${Math.round(rate / 1000)} kbit/s arrive`);
     if (this.session?.progress.tooLossy(now)) return new Refusal('packet-loss', 'video arrives, but packets were lost on the way from the edge');
@@ -222,7 +222,7 @@ export class Viewer extends EventTarget {
 
   /** @param {number} now ms */
   #mayOpen(now) {
-    if (this.#opening || !this.#backoff.ready(now) || stateOf(this.#webrtcRefusal, this.#playsWebRTC, false) === 'failed') return false;
+    if (this.#opening || this.session?.connection.endUnread || !this.#backoff.ready(now) || stateOf(this.#webrtcRefusal, this.#playsWebRTC, false) === 'failed') return false;
     return this.doors.seek(now, this.session?.connection.failedInARow ?? 0);
   }
 
