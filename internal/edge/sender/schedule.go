@@ -41,9 +41,9 @@ func (tx *Sender) nextTick(now mono.Time, tick time.Duration) (time.Duration, tr
 }
 
 // awaitsLargeKeyframe reports whether the main picture is about to have a keyframe that will make a busy edge late.
-// An edge that is late already, or is lowering layers, has no time to spare for that.
+// An edge that is late already, is lowering layers or keeps joins waiting has no time to spare for that.
 func (tx *Sender) awaitsLargeKeyframe(now mono.Time, tick time.Duration) bool {
-	if d := tx.shared.Decided(); d.ProcessorBusy < readyingFrom || d.Lowered > 0 || tx.shared.behind() {
+	if d := tx.shared.Decided(); d.ProcessorBusy < readyingFrom || d.Lowered > 0 || tx.shared.behind() || tx.shared.JoinsWait(now) {
 		return false
 	}
 	layer := tx.main().frames.Layer()

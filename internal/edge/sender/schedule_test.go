@@ -19,12 +19,14 @@ func TestABusyEdgeHasLittleWaitingWhenALargeKeyframeComes(t *testing.T) {
 		camera  camera
 		busy    float64
 		lowered int
+		joins   bool
 		readies bool
 	}{
-		"busy":            {thick, 0.8, 0, true},
-		"calm":            {thick, 0.4, 0, false},
-		"lowering layers": {thick, 0.8, 1, false},
-		"small keyframes": {camera{fps: 60, rates: []int{600e3}}, 0.8, 0, false},
+		"busy":            {thick, 0.8, 0, false, true},
+		"calm":            {thick, 0.4, 0, false, false},
+		"lowering layers": {thick, 0.8, 1, false, false},
+		"joins wait":      {thick, 0.8, 0, true, false},
+		"small keyframes": {camera{fps: 60, rates: []int{600e3}}, 0.8, 0, false, false},
 	} {
 		var toKeyframes, toOthers []time.Duration // the time since the last send
 		var sent mono.Time
@@ -33,6 +35,7 @@ func TestABusyEdgeHasLittleWaitingWhenALargeKeyframeComes(t *testing.T) {
 		s.play(1, func(r *theatre) {
 			decision := r.edge.shared.Decided()
 			decision.ProcessorBusy, decision.Lowered = c.busy, c.lowered
+			r.edge.shared.JoinsWait = func(mono.Time) bool { return c.joins }
 			switch gap := r.v.progress.sent.Sub(sent); {
 			case gap == 0 || r.now.Sub(mono.Start) < 10*time.Second:
 			case r.v.main().key != key:
