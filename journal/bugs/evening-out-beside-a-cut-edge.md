@@ -14,7 +14,7 @@ There were three causes. Each has a schedule that was seen to fail without its f
 | An edge that nobody could call still reported its load through the cascade, and welcomed viewers. Those who were sent away landed on edges that were no emptier, or asked that edge's own door and got no backups | An edge whose calls to most living edges fail says so in its load. It welcomes nobody, and its zone moves nobody without need until 20 s afterwards | `no-moves-beside-cut-calls`: 10 of 10; 0 of 200 |
 | Backups with 60 viewers each were left 80 more, on paths that were not stated. Our clients' sessions waited only 0.2 s for the path to prove itself, and 12 to 29 of them were turned away. They asked again a second later | They wait as long as for a turn, unless the path has a known limit | `thin-sessions-outgrow-a-path`: 8 of 8; see below |
 
-The scenario then passed 7 runs of 7, with seeds 21 to 27.
+The scenario then passed 7 runs of 7 with the second option below, and 3 of 3 with the last (seeds 21 to 27, and 31 to 33).
 
 **Wrong guesses.** We first blamed evening out for all the moves. A third to three quarters were of the last kind.
 That fix took four tries. To judge it on paths that do have a limit, we killed one of two edges with 400 thin viewers, on unstated paths of 7,000 to 12,000 packets a second.

@@ -19,12 +19,17 @@ The date crept. A round's sample kept its ages however late in the round it was 
 
 **Fix.** A sample ages until it is sent, and a relay dates what it reports by its children's word alone. The error is then only the time for which two reports lay unread.
 A door also takes an edge that refuses connections for alive only on a load from 0.25 s after that began. A door behind a firewall that rejects its calls says `unavailable` that much later.
-We did not measure the two changes apart. With both, the same run kept every promise six times of six, on Zen 3.
+We did not measure the two changes apart. With both, the same run kept every promise six times of six, on Zen 3. Three alternating pairs there, with other changes in the new build too, gave:
+
+| Build | P4's violations | Clean, % | Refused | Froze | Longest gap of the dead edge's viewers who had a picture |
+|---|---|---|---|---|---|
+| 14c28157 | 0; 2, after `full` as the run ended; 566, after `unavailable` | 28, 28, 56 | 1,532, 1,966, 962 | 59, 734, 0 | 2.3, 2.5, 2.4 s |
+| a6c226f8 | 0, 0, 0 | 23, 59, 49 | 1,555, 1,093, 1,025 | 325, 58, 0 | 1.8, 2.1, 1.4 s |
 
 **Tests.** `TestTheDateOfADeadEdgesLoadDoesNotCreep` and `TestAStoppedEdgeWhoseLastHintIsDatedLateIsNotTakenForAlive`.
 
 **The gaps of 32 s were not what we thought.** We had written that the survivors had no room for the dead edge's viewers. A trace of the controller shows room for 1,800 to 3,000 of them at an edge that had 1,100 to 1,570.
-The figure also counts newcomers who had been granted a seat at that edge, and had yet to get a picture. They are 10 to 20 in a run. They ask again as newcomers, and are truly told `full` until the run ends.
+The figure also counts newcomers who had been granted a seat at that edge, and had yet to get a picture. They were 21 of 1,250 in the pairs' one run that had such a figure. They ask again as newcomers, and are truly told `full` until the run ends.
 
 **Second cause, probably: refusing while layers are still low.** In the same run, both survivors fell to 74 to 79% of their cores for three seconds after the takeover, while they said `full`. The judge believes that from 90%.
 They had lowered everybody for the movers, and raise layers only at keyframes. Most of that run's 681 violations were not kept, so this is inferred.
