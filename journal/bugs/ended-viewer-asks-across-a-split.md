@@ -14,4 +14,5 @@ An RTCP BYE with a reason would be the usual way, but a page cannot read one. On
 **What is left.** The reports leave together, and are not repeated. A client that loses them all still asks a door, and so does a page that is given a new token, or whose browser does not show the reports. Only Chromium has been tried.
 The new edge could ask again once the old one answers. That would need a record of every failover from an edge that is out of reach, and has not been tried.
 
-**Tests.** `TestAViewerThatIsEndedLearnsWhyFromItsEdgeAndAsksNoDoor` in `internal/node`, and `e2e/browser/ended.test.js`.
+**Tests.** `TestAViewerThatIsEndedLearnsWhyFromItsEdgeAndAsksNoDoor` and `TestAViewerThatIsEndedInASplitStaysSo` in `internal/node`, and `e2e/browser/ended.test.js`. `TestAViewerThatIsEndedInASplitStaysSoThoughItLosesItsEdgesLastWord` is expected to fail.
+On real processes, the tester's four viewers and four screens all stayed ended, in the one run after the fix.
