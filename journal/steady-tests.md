@@ -80,3 +80,12 @@ Runs that failed, of all runs. They span the fixes above, and each failure is on
 | Browsers, on six cores | 1 | 2 |
 | Browsers, with stops | 2 | 6 |
 | Packages in virtual time, one at a time | 0 | about 22,000 |
+
+## Looking at margins
+
+Repeating a suite finds a fault of one run in twenty only by luck. It was quicker to log what share of its limit each wait had used, and to list each printed figure over all runs.
+That found [a wait at 96% of its limit](bugs/receipts-test-had-two-seconds-to-spare.md). One client's gap beside the others' showed [a fault of the product](bugs/firefox-waits-for-its-own-report.md).
+Overloading the cores found less: nearly every failure was then the machine's.
+
+Two things were seen and left. In the runbook's test, the main picture stood for about 2 s during the caster's revocation in 2 of 8 runs, against a limit of 3 s; the cause is not known.
+And when ffmpeg runs as root, SVT-AV1 gives the filter thread that opens it real-time priority, which the gateway's lower priority for conversions then does not reach.

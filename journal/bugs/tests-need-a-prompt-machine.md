@@ -65,3 +65,7 @@ It did not fail again in 300 runs under load, so we do not know which write it w
 **The rolling restart with stock clients.** `TestStockClientsPlayOnThroughARollingRestart` failed once under load, and its output was lost. It then passed 15 of 16 runs on three cores, with up to four copies at once.
 In the one failure, Firefox decoded no frame for 1.0 s, while its audio and the other four clients had no gap. A shorter form, with four copies at once, showed such gaps of up to 3 s in both browsers, and some before any restart.
 In each of those over 0.75 s, video packets kept arriving, at most 0.23 s apart, and the browser sent no NACK and no keyframe request. That points to a decoder without a processor. The limits are unchanged, and a failure now prints those facts.
+
+**The most sensitive test is `ingest.test.js`.** It allows 25 ms of concealed audio in 5 s, and Chromium buffers about 60 ms there. It failed in 4 of 7 runs of the suite on seven shared cores, each time beside compilers or other heavy tests.
+With only the rest of the suite beside it, all 30 periods were clean. With three copies beside the suite, concealment mostly came at the same moments in different fleets, with no packet lost. Its limit is unchanged.
+In one of those 90 periods the pattern differed: after a hold-up and an origin's death, one commentary had two packets discarded and about 7 ms concealed every 0.6 s. That was not traced.
