@@ -1,0 +1,71 @@
+# Where an edge's time goes
+
+The main job is `tidewater`: five edges of one core, of which one dies in a surge. At N viewers a core, each survivor carries 1.25 N. The target of 1,050 therefore means 1,313 viewers on a core.
+
+## A second of one viewer
+
+One edge had a core of a Xeon guest (family 6, model 207), and 1,000 viewers of the mix over loopback with offload. `perf record -e cpu-clock -F 1999 -g` ran for 18 steady seconds, and each sample was filed by its stack.
+The two builds alternated, twice, while other work ran on the guest's other cores. In its first run 1483a7da lowered some viewers. The figures are µs.
+
+| Part | 1483a7da | Now | In the roofline |
+|---|---|---|---|
+| Kernel, sending: allocating, zeroing, filling and freeing pages | 145, 140 | 140, 121 | 130 |
+| Kernel, sending: the receiver's half of loopback | 38, 36 | 36, 29 | 33 |
+| Kernel, sending: the call, the route, UDP and IP | 60, 59 | 59, 53 | 56 |
+| Sealing | 111, 103 | 109, 106 | 107 |
+| Kernel, receiving feedback | 17, 15 | 18, 14 | 16 |
+| The feed | 16, 16 | 14, 13 | 14 |
+| Opening and reading feedback, repairs and ICE checks | 50, 48 | 47, 35 | |
+| Headers and trains | 38, 36 | 35, 33 | |
+| Choosing frames | 34, 30 | 34, 30 | |
+| The rest of a tick: waiting for state, the timers, and the checks of a session's cover | 42, 43 | 45, 38 | |
+| Choosing layers, and sender reports | 7, 6 | 10, 9 | |
+| The control loop, and the other walks through the audience | 10, 10 | 20, 16 | |
+| Naps, Go's scheduler, the collector and the rest | 23, 22 | 23, 21 | |
+| **All** | **589, 564** | **591, 517** | **356** |
+
+That edge had no backups. With two edges that backed each other up, leases and their calls took 17 µs more.
+
+**The roofline** is the rows that no decision of the edge removes, at their measured means: each viewer's 850 kB must be sealed and copied, in at least one send a tick. The edge is at 1.6 times that.
+A viewer has 18 ticks and 27 sends a second, and the edge gets 19 datagrams from it, of which it opens 8. A send holds 54 packets, and a viewer of four streams has 58 in a tick, so most of its ticks need two.
+
+**On the clock.** On Zen 3 at 900 a core, a survivor's process had 79 to 86% of its core, of which threads other than the shard had about 6 points. By the table's shares, that core computes in Go for 47% of the time,
+sends in the kernel for 33%, receives there for 2%, and waits for 18%. It waits for the next tick to fall due, and never for a disk or another node.
+
+## Why the delay breaks first
+
+A trace of the shard on Zen 3, with 1,133 viewers, as means of ten groups. The game's keyframe comes at 0.
+
+| ms after the keyframe | The shard works, of 25 ms | MB sent in 25 ms | Ticks are late by, ms |
+|---|---|---|---|
+| 0 to 25 | 22.5 | 29.5 | 8 |
+| 50 to 75 | 25 | 32.2 | 20 |
+| 100 to 125 | 25 | 34.1 | 35 |
+| 150 to 175 | 22.2 | 28.4 | 42 |
+| 200 to 225 | 21.4 | 28.2 | 22 |
+| 250 to 275 | 17.9 | 20.6 | 12 |
+| From 325 on | 19.5 | 24.2 | 7 |
+
+A tick costs 13 µs, and 0.52 µs for each kB. The keyframe adds about 75 MB at once, and a full core sends only 10 MB more in 25 ms than the usual media needs. So the backlog lasts 250 ms, and a frame waits for up to a tick of 66 ms and that lateness.
+The typical frame waited 36 ms, and the slowest 1% over 125. The last viewers are last because of their place in that round, and not because of their edge or link.
+
+So the p99 passes 100 ms when a survivor is about 80% busy. The surge's first frame is next, since joins yield to a late shard. Viewers stay clean up to about 90%, where the edge lowers layers.
+
+**A collection** in a group multiplies its late frames. With collections forced in some groups of one run, 1.7% of frames waited over 95 ms without one, 5.0% with one that began 400 ms after the keyframe, and 8.4% with one that began just before it.
+A survivor collects about every 27 s. Its garbage has no large source: the frames' cache, gossip, audio redundancy, and the states for backups each make a tenth to a third. We did not raise the heap's 224 MB to make collections rarer.
+
+## What was changed, and what each change gains
+
+The 9% by which a viewer seemed dearer than in 1483a7da was 6 to 10% of a survivor's time in two pairs on Zen 3. The profile shows about 4%: the control loop, choosing layers, and the cover's checks.
+
+| Change | Gain by itself |
+|---|---|
+| [Shorter ticks before a large keyframe](before-a-keyframe.md) | A typical group's p99 fell from 96 to 77 ms, at the same cost |
+| A batch of feedback follows its sessions' pointers together, a link at a time | Reading feedback in Go fell from 0.62 to 0.54 times the cost of sealing, which is 1.2% of an edge |
+| A tick prefetches the next session, and its own keys only once its other state is on the way | Waiting for state fell from 0.29 to 0.23 times sealing, or 0.8% |
+| The control loop prefetches viewers, and stores only what has changed | Its walks fell from 0.05 to 0.03 times sealing, or 0.3% |
+| [A crowded edge is not emptied onto full peers](bugs/crowded-edge-is-emptied.md) | Before it, that ruined 4 of 10 runs at 860 to 900 a core |
+
+The three shares are from one profile before and one after, with sealing as their measure. The later edge did not pad, so they are rough.
+
+**Wrong guess.** One profile of 1483a7da had the kernel's sends at 55%, and one of the new code at 39%. That was no difference between the builds. One edge was just under half busy, and so did not pad; it cost a quarter more.
