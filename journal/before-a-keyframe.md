@@ -8,7 +8,7 @@ The round that carries the keyframe also carries all that has waited since each 
 ## Measuring
 
 Whole runs differ too much to show a change of 10 ms. So each edge took the options in turn, one for every group of 2 s, and kept a histogram for each group of how long frames had waited in the edge.
-It counted viewers of four streams on fast links, from 10 s after the kill on. The guests had 32 Zen 3 cores.
+It counted viewers of four streams on fast links, from 48 s after the edge's start. The guests had 32 Zen 3 cores.
 
 | 1,092 to 1,123 viewers a core, 80% busy; 32 to 35 groups each | p99, ms | Frames over 95 ms |
 |---|---|---|
@@ -32,6 +32,10 @@ It gains nothing on an edge that has no idle time: over all groups of the second
 So it rests while the edge is late or lowers layers. It also rests while joins wait, since they slow down whenever the shard is behind. That last condition was not measured by itself.
 
 No simulation reaches the rule, because their keyframes are too small. A test of one sender in virtual time covers it.
+
+**Whole runs do not show the gain.** With the rule, `tidewater` passes at the same sizes as 1483a7da, which lacks it ([the runs](where-an-edges-time-goes.md#the-headline)).
+A run's p99 is set by its worst groups, after the kill and in slow moments of the host, and those have no idle time to use.
+At 70% busy the extra ticks may also be part of why a viewer costs more than in 1483a7da: about 4% by their count, although the second table shows none at 78%.
 
 **Wrong guesses.** [An earlier trial](cost-floor.md#the-limit) of this idea was removed as noise, after four whole runs. It needed a comparison within one run.
 We also expected the limit of 128 kB a tick to matter, since three ticks in four reach it in a keyframe's round. Lifting it gained nothing.

@@ -69,3 +69,31 @@ The 9% by which a viewer seemed dearer than in 1483a7da was 6 to 10% of a surviv
 The three shares are from one profile before and one after, with sealing as their measure. The later edge did not pad, so they are rough.
 
 **Wrong guess.** One profile of 1483a7da had the kernel's sends at 55%, and one of the new code at 39%. That was no difference between the builds. One edge was just under half busy, and so did not pad; it cost a quarter more.
+
+## The headline
+
+`spillway-lab run tidewater --viewers N`, alternating with 1483a7da, on one guest of 32 Zen 3 cores for each size. Each entry is the clean share in %, the p99s of the delay and of the surge's first frame in ms, and the survivors' mean share of their cores in %.
+Bold runs passed. No promise broke. A star marks a run in which the host kept the guest's cores waiting for over 15 s in all.
+
+| Viewers a core; seeds | 1483a7da | Ours |
+|---|---|---|
+| 900; 1 and 2, before this work | 99.6, 167, 427; **100, 86, 397** | 89.5, 255, 473; 100, 106, 427 |
+| 900; 811 to 813, before the rule rested for joins and before the fix for crowded edges | 99.8, 143, 632, 81; 99.98, 129, 464, 84; 100, 115, 410, 82 | 98.9, 275, 672, with an edge emptied; 99.9, 159, 783, 85; 100, 161, 485, 83 |
+| 850; 831 to 833 | 98.1, 199, 576, 88\*; 100, 133, 443, 85; **100, 91, 413, 75** | 97.1, 149, 432, 86; 100, 118, 469, 86; 98.9, 205, 441, 86 |
+| 800; 821 to 823 | **100, 82, 411, 68**; **99.98, 74, 424, 65**\*; **100, 82, 438, 70** | **100, 86, 419, 76**; **99.98, 74, 416, 71**; **100, 79, 431, 75** |
+
+**Both builds hold 800, and neither holds 850. The target of 1,050 is missed, and the 9% has not been taken back on Zen 3.** The two are level in the Xeon's profile and within 2% in the second row, but ours took 6 to 12% more in the last row. We did not profile Zen 3.
+A trace at 900 ruled out a path that is wrongly taken to be full, a group of viewers that is wrongly paced, a loss of padding, and page faults. The late groups were those in which the process had about 90% of its core or more, or collected its heap.
+
+## What stands in the way
+
+The delay holds up to about 80% of a core. With 1,313 viewers that allows 610 µs each, and a survivor takes 710 to 810 on Zen 3. So a fifth must go.
+The roofline's rows are three fifths of an edge, which means that half of everything else would have to go. That rest is spread over seven parts of 2 to 8% each, and this round's three changes to them gained about 2% together.
+
+What could still move it, none of it built:
+
+- **Fewer bytes through the kernel.** Pages, the copy and loopback's receiving are 29% of an edge. [A zero-copy ring](zero-copy-ring.md) avoids them, but not over loopback.
+- **Less feedback.** Reading it is a tenth of an edge, and three reports in five are dropped unopened. Numbering only some ticks' packets would keep viewers from sending those, but the edge also judges liveness by them.
+- **No collections** on a full core, which needs a third of today's garbage or a larger heap.
+
+Memory was not worked on, and stays at 87 kB a viewer. SRS was not run again, since we had no build of it on the guests that are quiet enough.
