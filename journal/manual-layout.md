@@ -26,3 +26,11 @@ The runbook first went to `docs/run/`. It is back at the top, beside the known i
 | **Rewrite each page for its task, and drop what the code, the journal or another page already says** | Chosen. The Go client's options are in its `go doc`, the flags and metrics in their generated pages, and the mechanisms in the journal |
 
 To find what the rewrite had lost, a script listed every name in code style that the old pages had and no new page has. That found the metrics' labels, `a=spillway-smooth` and the need for `CAP_LEASE`, which went back in. A script cannot do that for sentences, so those were compared by reading.
+
+| Words, by `wc -w` | Before | After |
+|---|---|---|
+| The users' manual | 42,014 | 18,600 |
+| The reference | 20,735 | 26,000 |
+| Contributing | 21,248 | 21,900 |
+
+So about a quarter of what left the manual moved, and the rest is gone. Many small time constants of mechanisms now stand only in the code. The contributors' pages and the known issues were not cut. [A newcomer](newcomer-0.8.md) then followed the new pages.
