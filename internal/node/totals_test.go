@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/client"
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/sim/virtual"
 )
@@ -186,5 +187,41 @@ func TestThePeakOutlastsARestartOfTheOnlyOrigin(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// replaceBothKeepers has the only origin die, and the first edge drain, which has the only other copy of the totals. Both then start again.
+func replaceBothKeepers(t *testing.T, stop func(kill, drain func())) {
+	c := newCluster(t)
+	origin, first, second := c.add("origin", "origin"), c.add("edge-1", "edge"), c.add("edge-2", "edge")
+	c.publish(origin, "game", 0)
+	c.comeAndGo(first, "/whep/cup/game?edge=edge-1", 3)
+	stop(origin.Close, func() { c.retire(first) })
+	config := localConfig("edge-1", "edge")
+	config.Join = []string{second.fleet.Addr()}
+	c.nodes = []*Node{second, c.start(config)}
+	c.add("origin", "origin")
+	time.Sleep(5 * time.Second)
+	if got := c.figuresAt(second); got.Sessions != 3 || got.Peak != 3 {
+		t.Errorf("3 sessions have become %d, and their peak %d", got.Sessions, got.Peak)
+	}
+}
+
+func TestTheTotalsOutlastADrainWhileTheOnlyOriginIsDown(t *testing.T) {
+	t.Parallel()
+	for _, downFor := range []time.Duration{0, 30 * time.Second} {
+		t.Run(downFor.String(), func(t *testing.T) {
+			t.Parallel()
+			virtual.Test(t, func(t *testing.T) {
+				replaceBothKeepers(t, func(kill, drain func()) { kill(); time.Sleep(downFor); drain() })
+			})
+		})
+	}
+}
+
+func TestTheTotalsOutlastTheOnlyOriginsDeathJustAfterADrain(t *testing.T) {
+	t.Parallel()
+	if !testkit.ExpectFailure(t, "3 sessions have become 0") {
+		virtual.Test(t, func(t *testing.T) { replaceBothKeepers(t, func(kill, drain func()) { drain(); kill() }) })
 	}
 }

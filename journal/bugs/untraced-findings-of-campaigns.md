@@ -37,7 +37,7 @@ Eleven campaigns at 14c28157 (seeds 59101 to 59111; 3,000 viewers and 10 million
 
 | Seeds | Finding |
 |---|---|
-| 59109 | A broadcast's total of sessions fell from 252 to 174, and stayed too low, after an edge drained and the origin was killed 0.4 s later. Doors also said that an edge was being emptied while another served |
+| 59109 | A broadcast's total of sessions fell from 252 to 174, and stayed too low, after an edge drained and the origin was killed 0.4 s later. That has [a record of its own](drain-beside-a-dead-origin-loses-totals.md). Doors also said that an edge was being emptied while another served |
 | 59102, 59103, 59106 | Stock viewers froze for 6 to 8 s, in a split or as their edge paused together with another fault. Two lost their video for good |
 | 59104 | Both edges of a fleet lost power together, and all their stock viewers stayed dark, as they must |
 | 59106, 59108, 59109 | Under half of the sessions counted as covered, 6 to 18 s after a fault. The checker leaves out those that are covered in the interim, which may be all of it |

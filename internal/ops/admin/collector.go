@@ -24,6 +24,7 @@ const (
 	summaryCall    rpc.Method[audience.Query, audience.Summary] = "audience-summary"
 	ownRecordsCall rpc.Method[struct{}, []audience.Record]      = "audience-own-records"
 	handOverCall   rpc.Method[[]audience.Record, struct{}]      = "audience-hand-over"
+	entrustCall    rpc.Method[[]audience.Record, struct{}]      = "audience-entrust"
 
 	// collectingOrigins is how many origins count the fleet's audience, each by itself.
 	collectingOrigins = 3
@@ -42,6 +43,7 @@ type Collector struct {
 	usage     *replica.Offered[usage.Entry]
 	active    atomic.Bool
 	caughtUp  atomic.Bool
+	entrusted atomic.Bool // it has records that the keepers may lack
 	announced chan struct{}
 	readAt    map[string]mono.Time // by node: until when Run has all that it has counted
 }
@@ -64,6 +66,11 @@ func NewCollector(others peers.Peers, register *audience.Register, ledger *repli
 	})
 	handOverCall.Handle(others.Calls, func(_ context.Context, page []audience.Record) (struct{}, error) {
 		c.take(page)
+		return struct{}{}, nil
+	})
+	entrustCall.Handle(others.Calls, func(_ context.Context, page []audience.Record) (struct{}, error) {
+		c.take(page)
+		c.entrusted.Store(true)
 		return struct{}{}, nil
 	})
 	c.serveHistory()

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/peers"
+	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/ops/audience"
 )
 
@@ -51,7 +53,7 @@ func (c *Collector) KeepMerging(ctx context.Context, joined func() bool) {
 		if slices.Contains(keepers(c.others.Members().Alive, leastKeepers, collectingOrigins), c.others.Name) {
 			dueAt = c.merge(ctx, dueAt)
 		}
-		if knowsAll {
+		if c.passOn(ctx); knowsAll {
 			c.caughtUp.Store(true)
 			pause = shortestRound
 		}
@@ -114,13 +116,32 @@ func (c *Collector) HandOver(ctx context.Context) error {
 	}
 	c.register.Observe(mono.Now())
 	c.take(c.register.Records(mono.Now(), time.Now()))
-	for page := c.collector.Page(""); len(page) > 0 && len(heirs) > 0; page = c.collector.Page(page[len(page)-1].Broadcast) {
-		silent := peers.Silent(heirs, peers.Call(ctx, c.others, heirs, handOverCall, page))
-		if heirs = slices.DeleteFunc(heirs, func(heir string) bool { return slices.Contains(silent, heir) }); len(heirs) == 0 {
+	if len(c.give(ctx, handOverCall, heirs)) == 0 { // this node may have the last copy
+		staying = slices.DeleteFunc(staying, func(m fleet.Member) bool { return slices.Contains(heirs, m.Name) })
+		if trustees := keepers(staying, 1, collectingOrigins); len(c.give(ctx, entrustCall, trustees)) == 0 && len(heirs)+len(trustees) > 0 {
 			return errors.New("no node that keeps them has answered")
 		}
 	}
 	c.usage.Offer(ctx, keepers(staying, 1, collectingOrigins))
 	c.handOverStays(ctx, keepers(staying, 1, collectingOrigins))
 	return nil
+}
+
+// give sends some nodes all the records, and returns those that have taken them.
+func (c *Collector) give(ctx context.Context, call rpc.Method[[]audience.Record, struct{}], nodes []string) []string {
+	for page := c.collector.Page(""); len(page) > 0 && len(nodes) > 0; page = c.collector.Page(page[len(page)-1].Broadcast) {
+		nodes = slices.Sorted(maps.Keys(peers.Call(ctx, c.others, nodes, call, page)))
+	}
+	return nodes
+}
+
+// passOn gives the keepers what a draining node has entrusted to this one, until they have all taken it and one is an origin.
+// They would not ask for it, since this node need not be a keeper.
+func (c *Collector) passOn(ctx context.Context) {
+	if len(c.origins(1)) == 0 || !c.entrusted.Swap(false) {
+		return
+	}
+	if all := keepers(c.others.Members().Alive, leastKeepers, collectingOrigins); len(c.give(ctx, handOverCall, all)) < len(all) {
+		c.entrusted.Store(true)
+	}
 }

@@ -1,0 +1,15 @@
+# A drain while the only origin is down loses the audience's totals
+
+State: partly fixed
+Found by: a model tester, in [a campaign of random faults](untraced-findings-of-campaigns.md) (seed 59109)
+
+**How it showed.** In a fleet of one origin and two edges, the first edge was drained, and the origin was killed 0.4 s later. Once both were back, a broadcast's total of sessions had fallen from 252 to 174. The usage for bills is on disk, and is kept apart from these totals.
+
+**Cause.** Two nodes keep the totals in memory: here the origin and the first edge. A draining edge handed its copy only to origins, so both copies went. The run itself was not traced, but a test with the same faults loses the totals.
+
+**Fix.** If no origin takes a hand-over, the node entrusts its records to another that stays. That one gives them to the keepers once an origin is back, since they would not ask it. Calls are added only in that case.
+
+**What is left.** The origin may take the hand-over, and die in the second before the next keeper has copied from it. To close that, every drain in a fleet with one origin would hand over to a second node too. That changes the calls of most simulated drains, and has not been tried.
+A restarted origin can also answer for about a second before the entrusted records reach it.
+
+**Tests.** `TestTheTotalsOutlastADrainWhileTheOnlyOriginIsDown` in `internal/node`. `TestTheTotalsOutlastTheOnlyOriginsDeathJustAfterADrain` is expected to fail.
