@@ -110,3 +110,15 @@ A door now leaves such an edge out once an offer has a refusal in hand and is 0.
 
 **A door said "queued" while a reply was overdue.** Its one call to an edge had been lost on a full path, and for the rest of the credit's life it answered that the edge admitted at its declared rate. That failed `paused-edge-wakes` in 1 of 174 seeds.
 It now says so only for half a second after the credit's pause, and then waits for the reply.
+
+## A mover that hears `measuring` comes back sooner
+
+Seed 3 of `an-edge-is-cut-under-a-flood` had movers told `unavailable`, because of the cut edge, while the two others were only measuring their paths. These are 40 seeds of it.
+
+| A mover at a measuring edge | Seeds with a failover refused beside room | Viewers |
+|---|---|---|
+| Hears `unavailable` if it has failed to reach another edge, and otherwise `measuring` | 6 | 14 |
+| Always hears `measuring`, and waits the usual 2 s | 11 | 79 |
+| **Hears `measuring`, with a `wait_ms` of 400** | 1 | 4 |
+
+The truer word alone made it worse, since it keeps a client from all doors. With either change, one other seed has one viewer with a long gap and no reason, which was not traced. Seed 3 still has four such movers, so the issue stays open.

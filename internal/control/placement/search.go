@@ -22,6 +22,8 @@ const (
 	giveUpAfter = 2500 * time.Millisecond
 	// After lateOffer, too little of that is left for a session that fails to connect, and another offer.
 	lateOffer = 700 * time.Millisecond
+	// An edge that measures its path gains room from moment to moment. A mover comes back for it after moversTurn, and so before the newcomers.
+	moversTurn = 400 * time.Millisecond
 	// maxPolled covers a small fleet whole. In a large one the tree's hints lead to the last free seats.
 	maxPolled = 24
 	// notLiveOpinions is how many nodes must say so: one alone may have just lost its feed.
@@ -113,6 +115,11 @@ func (s *search) reason() error {
 	}
 	if _, prospect := s.choose(mono.Now()); noRoom && (prospect.hopeful() || s.awaitsTheLiving()) {
 		return errBusy // the search was cut short
+	}
+	if isFull && s.offer.Moved && s.refusal.Limit == signal.Estimate {
+		soon := *s.refusal
+		soon.Turn = moversTurn
+		return &soon
 	}
 	if isFull && len(s.shunned) > 0 {
 		return signal.Refuse(signal.Unavailable, "viewers cannot reach the edges that have room")
