@@ -63,6 +63,7 @@ type path struct {
 	lossAt            int64 // the latest that lost more than the viewers' own links explain
 	burstLostAt       int64 // and in which that was much of a burst
 	crushedAt         int64 // the latest in which requests took most of a limit
+	grownAt           int64 // when an audience that needs most of a limit became large enough to enforce it
 	enforcedAt        int64
 	fellAt            int64   // the latest cut that was more than a correction
 	probedAt          int64   // the latest in which the pace was beyond the limit
@@ -128,7 +129,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		p.fullAt, p.pacer = p.present, pacer{ceiling: p.capacity(), resting: cruiseFor, unsure: true}
 		p.doubt.filled(p.capacity())
 	}
-	if p.present-p.fullAt >= slotsIn(lapse) && !p.requests.crowd(p.capacity()) && !p.shaper.bounds(p.present) {
+	if p.present-max(p.fullAt, p.grownAt) >= slotsIn(lapse) && !p.requests.crowd(p.capacity()) && !p.shaper.bounds(p.present) {
 		p.lapsed = p.lapsed || p.limited()
 		p.liftLimit()
 	}
@@ -144,6 +145,9 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	if len(s.Viewers) >= p.quorum(s.Viewers) && p.credible() {
 		if p.state == limitFound && !p.attested {
 			p.shaper.retry(p.present)
+		}
+		if p.state == limitFound && p.wanted.Bits > holdFrom*p.capacity().Bits {
+			p.grownAt = p.present
 		}
 		p.enforceLimit()
 	}
@@ -181,9 +185,9 @@ func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 		return p.nextPace(s, need, behind).atLeast(p.lowest.Plus(need.minus(p.allotted).atLeast(Rate{})).Times(outrunBy))
 	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= p.quorum(s.Viewers) && p.stated == Rate{}:
 		return need.Times(drainGain)
-	case p.spilling() && len(s.Viewers) >= leastTrains:
+	case (p.spilling() || p.lapsed && p.stated == Rate{} && !p.requests.crowd(p.capacity())) && len(s.Viewers) >= leastTrains:
 		return Rate{max(near*p.capacity().Bits, leastGain*max(need.Bits, p.playing.Bits)), math.Inf(1)}
-	case p.wary(), p.lapsed && len(s.Viewers) >= leastTrains && p.stated == Rate{} && !p.requests.crowd(p.capacity()):
+	case p.wary():
 		return Rate{max(blindBurst*p.capacity().Bits, leastGain*max(need.Bits, p.playing.Bits)), math.Inf(1)}
 	}
 	return Rate{math.Inf(1), math.Inf(1)}

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"spillway.example/spillway/internal/base/mono"
 )
 
 // lowAudience returns viewers who are on their lowest layers, and have been allotted their highest.
@@ -113,5 +115,18 @@ func TestBurstsArePacedOnceAMinorityHasLostMuchOfOne(t *testing.T) {
 	}
 	if m.seat(crowd).during(2*group, func() { paced = paced || !math.IsInf(m.Path.Bits, 1) }); !paced || m.everLimited || m.Lowered > 0 {
 		t.Errorf("paced: %v; limited: %v; %d are lowered", paced, m.everLimited, m.Lowered)
+	}
+}
+
+func TestALimitDoesNotLapseJustAsTheAudienceGrowsIntoIt(t *testing.T) {
+	at := mono.Start.Add(time.Minute)
+	p := path{state: limitFound, best: [4]Rate{layers[0].Times(leastViewers)}, fullAt: slotAt(at.Add(time.Second - lapse))}
+	p.pacer.ceiling = p.capacity()
+	s := &Sample{Viewers: lowAudience(leastViewers)}
+	for now := at; now < at.Add(group); now = now.Add(Interval) {
+		p.observe(now, s, false)
+	}
+	if !p.enforced() {
+		t.Error("the limit has gone")
 	}
 }
