@@ -340,6 +340,9 @@ func (p *path) judge(from, to int64) {
 	if (r.strained || lossy && t.lost > strayLoss) && to-p.noiseAt > round && p.nears(r.delivered) {
 		p.strainedAt = to
 	}
+	if p.lapsed && !p.limited() && heeded && p.queuedAt == to { // its bursts are paced, so none outruns it by much
+		outrun = true
+	}
 	if outrun && !p.limited() {
 		p.findLimit()
 		p.pacer = pacer{unsure: true} // a short burst understates the path

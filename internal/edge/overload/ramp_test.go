@@ -130,3 +130,13 @@ func TestALimitDoesNotLapseJustAsTheAudienceGrowsIntoIt(t *testing.T) {
 		t.Error("the limit has gone")
 	}
 }
+
+func TestALapsedLimitIsBackAtTheFirstQueue(t *testing.T) {
+	m := crossed()
+	m.run(10 * time.Second)
+	m.path.liftLimit()
+	m.path.lapsed = true
+	if m.run(group + time.Second); !m.path.enforced() {
+		t.Errorf("no limit is enforced, and bursts leave at %.0f bit/s", m.Path.Bits)
+	}
+}
