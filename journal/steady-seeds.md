@@ -61,3 +61,13 @@ Issues that show in a third of their seeds are now looked for in 30 or 40, and n
 
 **Review.** A model reviewer who did not write the change read the directed schedules. Each expects the same failure as its search, the helpers that were split off keep their checks, and the milder schedules may fail only in the ways that they could before.
 Two things are looser. `an-edge-fails-between-panels` excuses the long gaps of viewers who have no video, and nothing now shows a false `full` in a rush. The schedules that must pass still forbid both.
+
+## Three more at a full path
+
+| Schedule | Before | After | Cause |
+|---|---|---|---|
+| `narrow-backup` | 3 of 50 | 0 of 100 | [The pace of a rush](bugs/a-returning-backup-costs-a-full-edge-frames.md) |
+| `collapse-goodbyes` | 8 of 40, and later 10 of 40 | 4 of 60 | The edge probed at 1.5 times its limit while the goodbyes came. And the viewers whose ticks met their losses passed for a group, which began at a third of its load |
+| `mobile-links` | 3 of 160 | Not fixed | A viewer's first session does not connect, so it asks again after 1.4 s, and has video after 3.2 s. The likely cause is a burst of loss across the handshake's repeats, whose waits double |
+
+What is left of `collapse-goodbyes` is a repair that is lost too, when TCP repeats the goodbyes that the path has dropped. A slower or a faster pace, more grace for repairs and putting off cuts all left 2 to 5 seeds of 50.

@@ -54,11 +54,45 @@ These runs had real processes behind `tbf`, with a third of the viewers stock Pi
 - If 13 to 49 viewers share a congested link of their own and are most of an edge's audience, everybody is lowered. A crowd from elsewhere is then refused as `measuring` for about 5 s.
 - Layers no longer leave room for large keyframes. With keyframes of 230 ms the delay's p99 is 185 to 240 ms.
 
+## The first overflow, and what came after it
+
+At that point `shaper.sh` failed 5 runs of 6, and `link-unstated` failed. The method was again one line for each of the controller's samples, from real processes and from the simulation.
+The figures for a policer are the viewers of about 67 who froze for over 1 s, as a mean of 16 to 40 seeds of `crowd-fills-a-policer`.
+
+| Cause | Change | What it gained |
+|---|---|---|
+| All layers rose at one keyframe, to twice a policer's rate | `ramp.go`: above 20 Mbit/s they rise to 1.5 times what the path has sustained, and the oldest viewers go first | 16.6 became 6.5 at a factor of 1.43 |
+| An edge that fills from empty has only newcomers, so none counted as worth sharing a delay with. The newest were held back, and repairs were given up | They share the delay of an overflow | At a factor of 1.25, 3.7 became 0.04. Without the ramp it leaves 14.1 |
+| A probe of 1.29 times the limit overflowed a short queue, and that was taken for a narrowing | A settled limit is probed by a tenth, and a probe's light loss cuts nothing. A cut of under a tenth leaves it settled | With the ramp, from 86.5% to 89.4% in use behind a short queue, and half the drops |
+| The viewers' demand has 6% of padding in it, which an edge without a door never got back | Layers get what is not sent | About 3.5 points. With the row above, real runs went from 76 to 87% in use to 91 to 93% |
+| A short queue reports a probe's loss late, so the limit settled 8% too high | It is trimmed by what its own pace loses | Drops went from 1.3% in one real run to 0.4 to 0.9% |
+| The viewers with the largest keyframes lost a third of each, and were too few for a vote | Bursts are then paced at 1.25 times the best rate, which lowers nobody | 4 real runs of 4 passed, and 3 of 4 before |
+| A first limit from a short burst was a third too low, and 5 viewers were shed just as its probe left | Nobody is shed for up to a quarter more until a probe has tried it | None was shed in 2 runs, and 5 in 1 before |
+| A limit lapsed because its own pace kept bursts from running into it. The next keyframe then left at any rate | Bursts stay near a lapsed limit, their first queue brings it back, and it does not lapse as the audience grows into it | See the scenario below |
+| One edge had 68 viewers and its neighbours 60 | A learnt path spills its excess, as a stated one does | 10 viewers with too low a bitrate became none |
+
+**The ramp's factor is a trade-off.** Viewers of a wide link pay for it. With keyframes of four frames, going from the lowest layers to five times their rate takes about five groups, where it took one.
+Large keyframes prove more, and so does any earlier audience. `kickoff` and `link-unstated` lose no clean viewer to it.
+
+| Factor | Froze | `providers-are-congested` and `steady-links-narrow` |
+|---|---|---|
+| 1.25 | 0.04 | 7 seeds of 20 fail, since viewers wait up to 12 s for their top layer |
+| **1.5** | 2.3 to 3.7 | None of 120 |
+| 1.75 | 6.3 | None of 40 |
+| 2 | 8.4 | None of 40 |
+| None | 14.1 | None of 40 |
+
+**Tried without a gain.**
+
+- Waiting longer for a policer's loss to be reported, or discounting its rate by a fifth of that loss. The rate is still up to 17% too high in the simulation, but the freezes come before it matters.
+- Unlimited repairs, and leaving received packets out of a policer's pace.
+- Letting a policer's rate grow only as the load follows. A crowd from elsewhere then waited over 8 s.
+- Counting any wait of 10 ms as a full path. On jittery links no wrong limit rose again, so that now needs a low scatter.
+
+Real runs on a machine whose host took most of its time froze and shed many viewers, before and after. A stall of the receivers looks like a deep queue.
+
 ## What is left
 
-A policer gives no warning. If the first overflow also makes viewers ask for a keyframe, the sender cannot be asked again for 2 s, and all who have just risen stay too high for that long.
-Only raising layers slowly on every edge would prevent that, at a cost of seconds for each kickoff. Holding back just those who are due to fall would halve the number who freeze, by reckoning. Neither was built.
-
-In the run that froze viewers behind a queue of 12 ms, the edge stopped lowering layers for 0.2 s just as it reached 50 viewers. Probably a first limit that was too low had been disproved, and was lifted outright. Staying wary after that was not tried.
-
-The scenario `link-unstated` still fails. In one run it had 114 clean viewers for each Gbit/s, with 85.5% in use and a delay p99 of 92 ms. The links overflowed at the failover, before any edge had logged a lowered layer, and a witness that loses a packet is not clean.
+- Behind a policer, 7 seeds of 40 still freeze or lose somebody, and 3.4% of all viewers freeze once. The aim is 1%.
+- A crowd of 1.9 times a link of 29 Mbit/s that came in 7 s was seated beyond a policer's rate, and 4 and 9 viewers were sent away in two runs.
+- The package still has two controllers. Neither is enough alone: `bottleneck` [lost several schedules](one-connection.md) as the edge's controller, and `path` has never been run for groups.

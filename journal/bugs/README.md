@@ -5,7 +5,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Open
 
 - [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
-- [A few viewers of a full edge freeze when its backup returns](a-returning-backup-costs-a-full-edge-frames.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
 - [A conversion that was made smaller stays so](conversion-stays-small.md)
@@ -115,6 +114,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A few viewers of a full edge freeze when its backup returns](a-returning-backup-costs-a-full-edge-frames.md)
 - [A sender's break counts as recorded time](a-break-counts-as-recorded.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)

@@ -28,7 +28,7 @@ On processes, in one run: 2 rounds of shedding in those 35 s, and none of the 52
 **Open.** The first overflow remains, and so does one after each hold, since only seats can show that a shaper has gone. Each sends the newest viewers away. `--max-mbit` prevents both.
 
 Later, [higher layers took over the trying](../unstated-links.md), by 1.7% a second, so a stream that has them loses no seat after a hold.
-A policer gives no warning before its first overflow. If that comes as an idle edge's crowd rises to its top layer, those viewers freeze until the next keyframe (`a-policer-gives-no-warning`).
+A policer gives no warning before its first overflow. Layers therefore rise by half at a time. In about one crowd of six, some viewers still freeze once (`a-policer-gives-no-warning`).
 
 **Tests.** The schedule `token-bucket`. `a-shaped-path-overflows-again` is expected to fail.
 
