@@ -132,11 +132,13 @@ func TestALimitDoesNotLapseJustAsTheAudienceGrowsIntoIt(t *testing.T) {
 }
 
 func TestALapsedLimitIsBackAtTheFirstQueue(t *testing.T) {
-	m := crossed()
-	m.run(10 * time.Second)
-	m.path.liftLimit()
-	m.path.lapsed = true
-	if m.run(group + time.Second); !m.path.enforced() {
-		t.Errorf("no limit is enforced, and bursts leave at %.0f bit/s", m.Path.Bits)
+	const at = 100 * round
+	p := path{lapsed: true, vote: vote{bursts: true}}
+	for n := at - window; n < at+round; n++ {
+		s := p.slot(n)
+		s.tally, s.quickest = tally{sent: layers[0], received: 100, known: 100, timed: 2}, []report{{sentAt: startOf(n), wait: leastQueue}}
+	}
+	if p.judge(at, at+round); !p.limited() {
+		t.Error("a queue that no burst has outrun is ignored")
 	}
 }
