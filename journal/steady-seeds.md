@@ -71,3 +71,6 @@ Two things are looser. `an-edge-fails-between-panels` excuses the long gaps of v
 | `mobile-links` | 3 of 160 | Not fixed | A viewer's first session does not connect, so it asks again after 1.4 s, and has video after 3.2 s. The likely cause is a burst of loss across the handshake's repeats, whose waits double |
 
 What is left of `collapse-goodbyes` is a repair that is lost too, when TCP repeats the goodbyes that the path has dropped. A slower or a faster pace, more grace for repairs and putting off cuts all left 2 to 5 seeds of 50.
+
+`surge-processor` failed one seed of 300. A starved shard stamps its packets early, and nine viewers' false waits made a group that began at a third of its load. For a second after that, a new group now waits for its first measurement.
+The wrong guesses were the viewer's own pacer, and a late shard's missed turns.

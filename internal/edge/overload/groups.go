@@ -65,7 +65,7 @@ func (gs *groups) step(now mono.Time, s *Sample, p *path, starved bool) {
 	starved = starved || p.enforced() && p.requests.crowd(p.capacity()) && p.present-p.crushedAt < slotsIn(2*group)
 	heard := gs.review(now, s.Viewers, shared)
 	if !starved {
-		gs.form(now, s.Viewers, shared, heard)
+		gs.form(now, s.Viewers, shared, heard, p.present-p.soundFrom >= slotsIn(group/2))
 		for _, g := range gs.all {
 			gs.split(now, g, s.Viewers, shared)
 		}
@@ -180,8 +180,8 @@ func (gs *groups) likeliest(own pattern, present *subgroup, suffers bool) *subgr
 }
 
 // form tries one suspect's pattern on the others. A group that chance has formed does no harm, since its controller
-// sets a limit only on what it sees afterwards.
-func (gs *groups) form(now mono.Time, viewers []Viewer, shared uint32, heard int) {
+// sets a limit only on what it sees afterwards. Sound says that no shard has just been starved, which makes false waits.
+func (gs *groups) form(now mono.Time, viewers []Viewer, shared uint32, heard int, sound bool) {
 	if len(gs.suspects) < leastWitnesses || len(gs.all) == mostGroups {
 		return
 	}
@@ -220,7 +220,7 @@ func (gs *groups) form(now mono.Time, viewers []Viewer, shared uint32, heard int
 		m.join(g)
 	}
 	// A measurement would take another half second, in which their repairs would crowd out the keyframe of a lower layer.
-	if 2*suffering > len(members) {
+	if sound && 2*suffering > len(members) {
 		g.knee, g.fullAt = firstShare*sending, now
 	}
 }
