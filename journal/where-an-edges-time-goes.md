@@ -64,7 +64,7 @@ The 9% by which a viewer seemed dearer than in 1483a7da was 6 to 10% of a surviv
 | A batch of feedback follows its sessions' pointers together, a link at a time | Reading feedback in Go fell from 0.62 to 0.54 times the cost of sealing, which is 1.2% of an edge |
 | A tick prefetches the next session, and its own keys only once its other state is on the way | Waiting for state fell from 0.29 to 0.23 times sealing, or 0.8% |
 | The control loop prefetches viewers, and stores only what has changed | Its walks fell from 0.05 to 0.03 times sealing, or 0.3% |
-| [A crowded edge is not emptied onto full peers](bugs/crowded-edge-is-emptied.md) | Before it, that ruined 4 of 10 runs at 860 to 900 a core |
+| [A crowded edge is not emptied onto full peers](bugs/crowded-edge-is-emptied.md) | Before it, that ruined 4 of 10 runs at 860 to 900 a core. It did not happen in the seven runs since, at 800 to 900 |
 
 The three shares are from one profile before and one after, with sealing as their measure. The later edge did not pad, so they are rough.
 
@@ -84,6 +84,8 @@ Bold runs passed. No promise broke. A star marks a run in which the host kept th
 
 **Both builds hold 800, and neither holds 850. The target of 1,050 is missed, and the 9% has not been taken back on Zen 3.** The two are level in the Xeon's profile and within 2% in the second row, but ours took 6 to 12% more in the last row. We did not profile Zen 3.
 A trace at 900 ruled out a path that is wrongly taken to be full, a group of viewers that is wrongly paced, a loss of padding, and page faults. The late groups were those in which the process had about 90% of its core or more, or collected its heap.
+
+**Beside the baseline.** `one-stream` with 500 viewers on one core alternated with e0a42b2, each with its own lab. Ours gave 9.3, 7.5 and 6.3 Gbit/s for each core used, and the baseline 6.6, 5.6 and 6.2. All six runs passed.
 
 ## What stands in the way
 
