@@ -212,6 +212,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A late renewal is nudged](nudges.md)
 - [The outside check](outside-check.md)
 - [The outside check of 0.8](outside-check-0.8.md)
+- [A second reading of 0.8's checks](second-reading-0.8.md)
 - [A newcomer follows the manual of 0.8](newcomer-0.8.md)
 - [The figures of 0.7.0, run by run](final-figures.md)
 - [The last checks of 0.7.1](last-checks.md)

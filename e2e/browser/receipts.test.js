@@ -5,7 +5,8 @@ import { openSite } from './support/site.js';
 import { until } from './support/wait.js';
 
 // An origin asks a sender only every 32 s unless that answers the ICE check behind each request. Joins cause a request every 10 s.
-const BETWEEN_REQUESTS_MS = 25_000;
+// So the first has this long, and the next two together have as much again.
+const WITHIN_MS = 25_000;
 
 for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
   test(`${browser} gives receipts, and so is asked for keyframes again and again`, async (t) => {
@@ -14,13 +15,13 @@ for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
     await sender('publishNumbers', 'game', cluster.publishToken);
     await cluster.live('game');
     const call = await openSite(t, 'chromium', cluster.door);
-    for (const requests of [1, 2, 3]) {
+    for (const requests of [1, 3]) {
       await until(`request ${requests}`, async () => {
         await join(call, ['game'], { token: cluster.token });
         /** @type {{senders: {requests_passed: number}[]}} */
         const fleet = await (await fetch(`${cluster.node('origin-1').admin}/fleet.json`)).json();
         return fleet.senders.some((each) => each.requests_passed >= requests);
-      }, BETWEEN_REQUESTS_MS);
+      }, WITHIN_MS);
     }
   });
 }

@@ -56,7 +56,7 @@ func thinSessionsOutgrowAPath(w *world) {
 	l.viewerPath.Loss = 0
 	w.start(l)
 	var crowd audience
-	for i, count := range []int{between(w, 70, 85), 60} {
+	for i, count := range []int{between(w, 80, 100), 60} {
 		for _, v := range w.arrive(count, 4*time.Second) {
 			v.query, crowd = "?edge="+w.edges[i].name, append(crowd, v)
 		}

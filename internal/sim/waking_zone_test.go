@@ -10,13 +10,14 @@ import (
 )
 
 func init() {
-	schedules["zone-wakes-beside-full-links"] = schedule{zoneWakesBesideFullLinks, 1}
+	schedules["zone-wakes-beside-full-links"] = schedule{func(w *world) { zoneWakesBesideFullLinks(w, 0.8) }, 1}
+	provoke("zone-wakes-beside-fuller-links", func(w *world) { zoneWakesBesideFullLinks(w, 0.85) }, `a gap over 400ms`, 30, longGap, `status says`)
 }
 
 // zoneWakesBesideFullLinks stops a zone, and wakes it once the others' links are nearly full with its viewers.
 // Every session there then needs a backup again, or a pact with other arbiters. None may freeze for that, and all are soon covered.
-func zoneWakesBesideFullLinks(w *world) {
-	const perEdge, fullness, coveredWithin = 60, 0.7, 2 * budget.RepairWithin
+func zoneWakesBesideFullLinks(w *world, fullness float64) {
+	const perEdge, coveredWithin = 60, 2 * budget.RepairWithin
 	w.startZones(func(l *layout) {
 		l.edges, l.seats, l.sound, l.feedback = 2*zoneCount, 4*perEdge, false, 400*time.Millisecond
 		l.stream.bitrates, l.costs = [...]int{32_000, 48_000, 64_000}, measured

@@ -27,6 +27,7 @@ That fix took four tries. To judge it on paths that do have a limit, we killed o
 | Are admitted without proof, at the pace of offers, as stock clients' are | None of 48 | | 22 of 48 |
 | **Wait 1.4 s unless a limit is known** | 2 of 200 | As before | 9 of 48 |
 
-Those figures are for 80 to 100 sessions beside 60. The two failures had over 90, and the path did not prove itself in time. The schedule now has 70 to 85, as the scenario does.
+Those figures are for 80 to 100 sessions beside 60. The two failures had over 90, and the path did not prove itself in time. The schedule was then cut to 70 to 85, and [has its first size again](loosened-checks.md#the-review-of-the-changes-since-1e3d747d).
+Such refusals on an unproven path are [still open](loss-burst-stops-migrations.md).
 
 **Without migration** an edge calls no other, and so cannot tell that it is cut off. It then still welcomes viewers. None can get a frame twice, since there are no backups.

@@ -140,3 +140,18 @@ The fingerprint, the CertificateVerify and the Finished are checked, over the wh
 Builds without the fingerprint, the signature, the epoch or the record's number each fail a test. One mistake was found: [repeated hellos were amplified](repeated-hellos-were-amplified.md).
 
 [The journal](../join-cost.md#fifth-look-our-own-steps) does show that the library misses 1,100 joins a second, with 610 to 680 in three runs. Our own steps miss it too, with 809 to 934. Over HTTPS, by which browsers join, their 3% is within the runs' spread.
+
+## The review of the changes since 1e3d747d
+
+A model who wrote none of the changes found these looser. [The second reading](../second-reading-0.8.md) has every verdict.
+
+| Check | The change | Now | What was run |
+|---|---|---|---|
+| `thin-sessions-outgrow-a-path` | It failed 2 seeds of 200, and its 80 to 100 sessions became 70 to 85 | Restored. The refusal is [an open bug](loss-burst-stops-migrations.md) with an expected failure, and a redrawn seed can still meet it | 12 seeds pass |
+| `zone-wakes-beside-full-links` | Its links were set to 70% after it had failed at 80%, which the journal did not say. The bug had no expected failure | Restored, and 85% is an expected failure. A redrawn seed can still fail | 1 seed of 48 fails at 80%, and 4 of 10 at 85% |
+| The recordings' mock store | Two new tests that delete objects turned off its check that a journal names only what the store has | In those, a journal may name only what the store has ever been given | Both pass |
+| `receipts.test.js` | Three requests had 25 s in all, and then 25 s each. A server that asked half as often passed | The second and the third share 25 s, and take about 20. The first form also counted the first join, which left it 2 s to spare | 10 runs in each browser pass, five at a time beside other work |
+| `TestIngestReturnsToTheFullSize` | As an expected failure it allowed 10 s. With the fix it got a minute | Left. No time is promised, and a trial that fails on a busy machine doubles the pause. A build that takes four times as long passes | The return took 13.4 to 13.7 s in four runs on one core, so the first form fails |
+| `lines.test.js`, adding and dropping streams | It required one offer in all, and now none after the join | Left. Another test requires one offer of Chromium, but this one no longer sees a needless second offer in Firefox's join. That the hedge caused those is a guess | Read only |
+| The outside check's bytes | They could be 15% above the payload that arrived. After a run with 16%, that became 20% | Left, since the harness is not kept. An edge rightly counts what it sent into a cut, but only that world needed the allowance. So the check shows no more than that bytes are within 20% | Read only |
+| The outside check's watch time | It now allows 3 s after a sender has gone | Left, and right: [the manual](../../docs/reference/formats.md) counts a session for that long | Read only |

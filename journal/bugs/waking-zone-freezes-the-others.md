@@ -40,4 +40,5 @@ We then suspected the relays. A limit on bits in place of packets showed little,
 **What is left.** The fix has not been run at full size. The woken nodes also answer all the connections and gossip that have waited for them, which is about 200 packets an edge in the simulation.
 That swamps a link for 90 viewers, so the schedule limits the links only after it. Its share in the large runs is not known.
 
-**Tests.** `zone-wakes-beside-full-links`, `TestSessionsGetTheirBackupsAgainQuicklyUnlessCallsAreLate` and `TestAnEdgeThatWakesAndAnswersOldChecksPromptsNoNewOnes`. There is no expected failure.
+**Tests.** `zone-wakes-beside-full-links`, `TestSessionsGetTheirBackupsAgainQuicklyUnlessCallsAreLate` and `TestAnEdgeThatWakesAndAnswersOldChecksPromptsNoNewOnes`. The schedule's links were set to 70% after it had failed at 80%. They are at 80% again, where 1 seed of 48 fails.
+The expected failure, `zone-wakes-beside-fuller-links`, has 85%, where 4 seeds of 10 fail.

@@ -70,7 +70,7 @@ func TestAGrowingReplayListsOnlyWhatARuleHasLeftAndKeepsItsNumbers(t *testing.T)
 	for seed := range testkit.Seeds(uint64(6)) {
 		synctest.Test(t, func(t *testing.T) {
 			store, s, random := newMemoryStore(t, seed), new(spooler), rand.New(rand.NewPCG(seed, 2))
-			store.hasRule = true
+			store.everPut = map[string][]byte{}
 			s.start(t, t.TempDir(), store)
 			segments := slices.Concat(segmentsOf(1, 5*time.Second, 0, 40), segmentsOf(2, time.Second, 60, 160))
 			numbered := map[string][2]int{}
@@ -138,7 +138,7 @@ func TestAGrowingReplayListsOnlyWhatARuleHasLeftAndKeepsItsNumbers(t *testing.T)
 func TestARecordingGoesOnInAStoreThatHasLostItsStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, s, segments := newMemoryStore(t, 1), new(spooler), segmentsOf(1, time.Second, 0, 40)
-		store.hasRule = true
+		store.everPut = map[string][]byte{}
 		s.start(t, t.TempDir(), store)
 		s.add(segments[:len(segments)/2])
 		synctest.Wait()

@@ -32,8 +32,8 @@ type memoryStore struct {
 	mu      sync.Mutex
 	objects map[string][]byte
 	random  *rand.Rand
-	failing float64 // the share of requests
-	hasRule bool    // the test deletes old segments
+	failing float64           // the share of requests
+	everPut map[string][]byte // set by a test that deletes objects. A journal may then name those too
 }
 
 func newMemoryStore(t *testing.T, seed uint64) *memoryStore {
@@ -91,17 +91,21 @@ func (m *memoryStore) Has(ctx context.Context, name string) (has bool, err error
 
 func (m *memoryStore) Put(ctx context.Context, name string, data []byte) error {
 	return m.do(ctx, func() error {
+		given := m.objects
+		if m.everPut != nil {
+			given = m.everPut
+		}
 		if strings.HasSuffix(name, journalSuffix) {
 			if !bytes.HasPrefix(data, m.objects[name]) {
 				m.t.Errorf("%s has lost lines", name)
 			}
 			for _, line := range testkit.Must(parseJournal(data)) {
-				if folder := path.Dir(path.Dir(name)) + "/"; line.Segment != nil && !m.hasRule && (len(m.objects[folder+line.Segment.Name]) != line.Segment.Bytes || m.objects[folder+line.Segment.Init] == nil) {
+				if folder := path.Dir(path.Dir(name)) + "/"; line.Segment != nil && (len(given[folder+line.Segment.Name]) != line.Segment.Bytes || given[folder+line.Segment.Init] == nil) {
 					m.t.Errorf("%s names %s, which the store lacks", name, line.Segment.Name)
 				}
 			}
 		}
-		m.objects[name] = data
+		m.objects[name], given[name] = data, data
 		return nil
 	})
 }
