@@ -89,6 +89,8 @@ Large keyframes prove more, and so does any earlier audience. `kickoff` and `lin
 - Letting a policer's rate grow only as the load follows. A crowd from elsewhere then waited over 8 s.
 - Counting any wait of 10 ms as a full path. On jittery links no wrong limit rose again, so that now needs a low scatter.
 
+`link-unstated` then passed both runs, with 126 clean viewers for each Gbit/s, 87% in use and a delay p99 of 92 ms. It failed 3 runs of 4 while a limit could still lapse for good.
+
 Real runs on a machine whose host took most of its time froze and shed many viewers, before and after. A stall of the receivers looks like a deep queue.
 
 ## What is left
