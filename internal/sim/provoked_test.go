@@ -10,8 +10,7 @@ import (
 // These schedules provoke known issues that the ordinary ones meet in a seed in hundreds.
 
 func init() {
-	const failoverMeasuring = refusedMove + ` as "measuring"`
-	provoke("a-rush-during-a-fault-is-misled", rushFollowsADeath, failoverMeasuring, 200)
+	schedules["rush-follows-a-death"] = schedule{rushFollowsADeath, 24}
 	provoke("a-swamped-door-freezes-a-viewer", doorSwampsALoneViewer, `a gap over 1s`, 100, lateStart)
 	provoke("a-hand-over-stalls", evenOutOnLossyLinks, `in being handed over`, 30, `a gap over 1s`)
 	provoke("a-limit-lasts-over-10-seconds", narrowsUnderAGrowingAudience, `still refused 10 s after`, 20, `told "measuring"`, lateStart, longGap)

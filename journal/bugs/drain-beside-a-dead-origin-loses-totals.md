@@ -9,6 +9,8 @@ Found by: a model tester, in [a campaign of random faults](untraced-findings-of-
 
 **Fix.** If no origin takes a hand-over, the node entrusts its records to another that stays. That one gives them to the keepers once an origin is back, since they would not ask it. Calls are added only in that case.
 
+At first this had a call of its own. Merely registering it redrew every simulated seed, and three of the new draws met [two](first-limit-silences-a-few.md) [open](narrowed-edge-is-left-late.md) defects. It now uses the hand-over's call, which brought the old draw back. **That fixed neither defect.**
+
 **What is left.** The origin may take the hand-over, and die in the second before the next keeper has copied from it. To close that, every drain in a fleet with one origin would hand over to a second node too. That changes the calls of most simulated drains, and has not been tried.
 A restarted origin can also answer for about a second before the entrusted records reach it.
 

@@ -15,3 +15,7 @@ And the edge's calls to its backups wait in the same queue as its media. A hand-
 **Options, not built.** The edge could stop all video to viewers who are missing frames anyway, which would free the link for its calls. Or the heir could begin at the cached keyframe where feedback proves that the viewer lacks a packet of it.
 
 **Test.** `TestKnownIssues/an-edge-with-a-poor-link-is-left-late`.
+
+**Newcomers freeze there too.** If the edge loses all its sessions to backups before a verdict, it looks healthy and empty. Newcomers are sent to it, rise to the top layer and freeze until it is found degraded.
+In 2 of 60 seeds of `unwell-link`, and 1 of 60 on 14c28157, some then fail "no picture although there is room". That is not among the schedule's excuses, so a redraw can turn CI red.
+Counting a lossy viewer whom a backup has taken as one that suffered should give the verdict in time. It has not been tried.

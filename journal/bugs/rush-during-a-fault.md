@@ -33,7 +33,7 @@ changed nothing either, since the time had gone at other doors. Both were taken 
 
 **Tests.** `door-wakes` in `internal/sim`, of whose 20 seeds 14 fail without the fix. `TestARequestOnAnOpenConnectionIsStaleAfterAPause` in `intake`, "unless it has never played" of `TestOneOffer` in `placement`,
 `TestARefusalThatComesAfterTheEdgeWokeIsToldUntilThereIsAPicture` in `viewer`,
-and `TestAnOfferThatEndsUnconnectedGivesBackItsShareOfThePath` and `TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem` in `edge`. `TestKnownIssues/a-rush-during-a-fault-is-misled` is expected to fail.
+and `TestAnOfferThatEndsUnconnectedGivesBackItsShareOfThePath` and `TestOffersWithoutASeatConnectOnlyAsFarAsTheEdgeCarriesThem` in `edge`. `rush-follows-a-death` was an expected failure until [movers came back sooner](#a-mover-that-hears-measuring-comes-back-sooner), and now passes 200 seeds.
 
 **Review.** A model reviewer who did not write the change found that the simulation's judge has become looser here. `hadRoom` and `wasUsedUp` now count as used the bits that viewers who have failed over would need for their top layer (`owedBits`).
 So a refusal at an edge whose path is mostly idle can pass as true, for as long as those viewers stay low, and whatever keeps them there. The manual now allows such a refusal too, which reads P4 more weakly than f187c207 did.

@@ -24,7 +24,6 @@ const (
 	summaryCall    rpc.Method[audience.Query, audience.Summary] = "audience-summary"
 	ownRecordsCall rpc.Method[struct{}, []audience.Record]      = "audience-own-records"
 	handOverCall   rpc.Method[[]audience.Record, struct{}]      = "audience-hand-over"
-	entrustCall    rpc.Method[[]audience.Record, struct{}]      = "audience-entrust"
 
 	// collectingOrigins is how many origins count the fleet's audience, each by itself.
 	collectingOrigins = 3
@@ -65,12 +64,10 @@ func NewCollector(others peers.Peers, register *audience.Register, ledger *repli
 		return register.Records(mono.Now(), time.Now()), nil
 	})
 	handOverCall.Handle(others.Calls, func(_ context.Context, page []audience.Record) (struct{}, error) {
-		c.take(page)
-		return struct{}{}, nil
-	})
-	entrustCall.Handle(others.Calls, func(_ context.Context, page []audience.Record) (struct{}, error) {
-		c.take(page)
-		c.entrusted.Store(true)
+		// Without an origin, it is a keeper only until others are back.
+		if c.take(page); !c.isKeeper() || len(keepers(c.others.Members().Alive, 0, 1)) == 0 {
+			c.entrusted.Store(true)
+		}
 		return struct{}{}, nil
 	})
 	c.serveHistory()

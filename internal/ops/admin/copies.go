@@ -11,7 +11,6 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/peers"
-	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/ops/audience"
 )
 
@@ -41,6 +40,10 @@ func keepers(members []fleet.Member, least, most int) (names []string) {
 	return names
 }
 
+func (c *Collector) isKeeper() bool {
+	return slices.Contains(keepers(c.others.Members().Alive, leastKeepers, collectingOrigins), c.others.Name)
+}
+
 // CaughtUp reports whether the origin has copied the records of the others that answer, since it started.
 func (c *Collector) CaughtUp() bool { return c.caughtUp.Load() }
 
@@ -50,7 +53,7 @@ func (c *Collector) KeepMerging(ctx context.Context, joined func() bool) {
 	var dueAt map[string]mono.Time
 	for pause := catchUpPoll; ; {
 		knowsAll := joined()
-		if slices.Contains(keepers(c.others.Members().Alive, leastKeepers, collectingOrigins), c.others.Name) {
+		if c.isKeeper() {
 			dueAt = c.merge(ctx, dueAt)
 		}
 		if c.passOn(ctx); knowsAll {
@@ -116,9 +119,9 @@ func (c *Collector) HandOver(ctx context.Context) error {
 	}
 	c.register.Observe(mono.Now())
 	c.take(c.register.Records(mono.Now(), time.Now()))
-	if len(c.give(ctx, handOverCall, heirs)) == 0 { // this node may have the last copy
+	if len(c.give(ctx, heirs)) == 0 { // this node may have the last copy
 		staying = slices.DeleteFunc(staying, func(m fleet.Member) bool { return slices.Contains(heirs, m.Name) })
-		if trustees := keepers(staying, 1, collectingOrigins); len(c.give(ctx, entrustCall, trustees)) == 0 && len(heirs)+len(trustees) > 0 {
+		if trustees := keepers(staying, 1, collectingOrigins); len(c.give(ctx, trustees)) == 0 && len(heirs)+len(trustees) > 0 {
 			return errors.New("no node that keeps them has answered")
 		}
 	}
@@ -128,9 +131,9 @@ func (c *Collector) HandOver(ctx context.Context) error {
 }
 
 // give sends some nodes all the records, and returns those that have taken them.
-func (c *Collector) give(ctx context.Context, call rpc.Method[[]audience.Record, struct{}], nodes []string) []string {
+func (c *Collector) give(ctx context.Context, nodes []string) []string {
 	for page := c.collector.Page(""); len(page) > 0 && len(nodes) > 0; page = c.collector.Page(page[len(page)-1].Broadcast) {
-		nodes = slices.Sorted(maps.Keys(peers.Call(ctx, c.others, nodes, call, page)))
+		nodes = slices.Sorted(maps.Keys(peers.Call(ctx, c.others, nodes, handOverCall, page)))
 	}
 	return nodes
 }
@@ -141,7 +144,7 @@ func (c *Collector) passOn(ctx context.Context) {
 	if len(c.origins(1)) == 0 || !c.entrusted.Swap(false) {
 		return
 	}
-	if all := keepers(c.others.Members().Alive, leastKeepers, collectingOrigins); len(c.give(ctx, handOverCall, all)) < len(all) {
+	if all := keepers(c.others.Members().Alive, leastKeepers, collectingOrigins); len(c.give(ctx, all)) < len(all) {
 		c.entrusted.Store(true)
 	}
 }
