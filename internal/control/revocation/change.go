@@ -37,7 +37,7 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, terms Term
 	if len(who) == 0 || len(who) > MaxBatch || len(terms.Note) > MaxNoteBytes {
 		return Confirmed{}, signal.Refuse(signal.BadRequest, "give 1 to %d holders, and a note of at most %d bytes", MaxBatch, MaxNoteBytes)
 	}
-	if err := s.checkLength(terms); err != nil {
+	if err := s.checkLength(ctx, terms); err != nil {
 		return Confirmed{}, err
 	}
 	voters := voterQuorum(s.config.NamedVoters())
@@ -68,7 +68,7 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, terms Term
 // endsSince is the first version of the protocol in which a revocation can end.
 const endsSince protocol.Version = 6
 
-func (s *Service) checkLength(terms Terms) error {
+func (s *Service) checkLength(ctx context.Context, terms Terms) error {
 	if terms.For == 0 {
 		return nil
 	}
@@ -77,7 +77,11 @@ func (s *Service) checkLength(terms Terms) error {
 	}
 	view := s.config.Members()
 	for _, member := range slices.Concat(view.Alive, view.Absent) {
-		if member.Protocol.Newest < endsSince && (!member.Drained || !view.IsAbsent(member.Name)) {
+		if member.Protocol.Newest >= endsSince || member.Drained && view.IsAbsent(member.Name) {
+			continue
+		}
+		s.config.Refresh(ctx, member.Name) // it may just have been upgraded
+		if latest, _ := s.config.Members().Find(member.Name); latest.Protocol.Newest < endsSince {
 			return signal.Refuse(signal.BadRequest, "nothing was changed, because %s runs %s, in which a revocation never ends: upgrade it first", member.Name, member.Version)
 		}
 	}

@@ -21,16 +21,17 @@ type Config struct {
 	peers.Peers
 	Store       *Store
 	Roll        Roll
-	Voters      func() fleet.Voters // as fleet.Fleet.VotersOrStandIns
-	NamedVoters func() fleet.Voters // as fleet.Fleet.Voters
-	VotersID    func() string       // as fleet.Fleet.VotersID
-	VotersFlag  string              // the one that lists them
-	Joined      func() bool         // as fleet.Fleet.Joined
-	Called      func() bool         // as fleet.Fleet.Called
-	Changed     func()              // ends the sessions of those who are now revoked
-	File        *token.Revocations  // the node's --revoked-file, or nil
-	Rumour      *fleet.Rumour       // that the fleet has a list
-	NewFleet    bool                // no node can have entries from before this one's start
+	Voters      func() fleet.Voters           // as fleet.Fleet.VotersOrStandIns
+	NamedVoters func() fleet.Voters           // as fleet.Fleet.Voters
+	VotersID    func() string                 // as fleet.Fleet.VotersID
+	VotersFlag  string                        // the one that lists them
+	Joined      func() bool                   // as fleet.Fleet.Joined
+	Called      func() bool                   // as fleet.Fleet.Called
+	Refresh     func(context.Context, string) // as fleet.Fleet.Refresh
+	Changed     func()                        // ends the sessions of those who are now revoked
+	File        *token.Revocations            // the node's --revoked-file, or nil
+	Rumour      *fleet.Rumour                 // that the fleet has a list
+	NewFleet    bool                          // no node can have entries from before this one's start
 	Shortcuts   Shortcuts
 	Log         *slog.Logger
 }
