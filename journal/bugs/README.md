@@ -4,21 +4,17 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
-- [A host that stalls makes an edge send viewers away](stalled-host-sheds-viewers.md)
 - [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
-- [A conversion that was made smaller stays so](conversion-stays-small.md)
 - [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
-- [Evening out goes wrong beside an edge whose calls are cut](evening-out-beside-a-cut-edge.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
-- [Doors give false reasons when an edge dies among edges whose cores are full](false-reasons-at-full-cores.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
+- [When a link narrows, the first limit silences a few viewers](first-limit-silences-a-few.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [Video that comes after its audio lengthens a takeover between a gateway's sessions](late-video-lengthens-a-twins-takeover.md)
-- [A recording names segments that a lifecycle rule has deleted](lifecycle-rule-leaves-journals.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [An edge with a poor link is left late](narrowed-edge-is-left-late.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
@@ -32,17 +28,17 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
+- [A host that stalls makes an edge send viewers away](stalled-host-sheds-viewers.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
-- [A turned camera lies on its side in HLS and recordings](turned-camera-is-sideways-in-hls.md)
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [Three freezes that the known issues listed without a record](unrecorded-freezes.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
-- [A zone that wakes freezes the other zones' viewers](waking-zone-freezes-the-others.md)
 
 ## Partly fixed
 
 - [A zone that is cut off loses its pacts with the others](a-cut-off-zone-loses-its-pacts.md)
+- [A far backup's call was given up too soon, which left its sessions uncovered](a-far-call-is-given-up-too-soon.md)
 - [An edge that had won an appeal repeated its backup's frames](an-appeal-repeats-a-backups-frames.md)
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
@@ -55,11 +51,16 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
+- [A drain while the only origin is down loses the audience's totals](drain-beside-a-dead-origin-loses-totals.md)
+- [A drain called a packager empty while its spool had the only copy](drain-leaves-the-spool.md)
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
+- [A viewer that was ended gets a new session on the other side of a split](ended-viewer-asks-across-a-split.md)
+- [Doors give false reasons when an edge dies among edges whose cores are full](false-reasons-at-full-cores.md)
 - [A feed that has stood still loses audio, and fails over slowly](feed-stays-late-after-a-pause.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
+- [Firefox's second migration to another zone waited for its own report](firefox-waits-for-its-own-report.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
 - [Full links between the machines collapse a large fleet](full-links-collapse-a-fleet.md)
 - [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
@@ -85,6 +86,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge's death uncovered other edges' sessions for a quarter of a second](new-panel-uncovers-sessions.md)
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
+- [A door of 0.7.1 ignores the limits of a plain watch token](old-door-ignores-limits.md)
 - [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
 - [With every origin down, edges work harder than they did sending](outage-costs-more-than-sending.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
@@ -110,12 +112,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A tied panel elects no living backup](tied-panel-elects-no-backup.md)
 - [A client that crossed a split with a timestamp alone saw pictures again](timestamp-alone-across-a-split.md)
 - [A full parent's trial of one more child stalls those that it feeds](trials-stall-seated-children.md)
+- [A turned camera lay on its side in HLS and recordings](turned-camera-is-sideways-in-hls.md)
 - [A split let two origins ask one encoder together](unranked-connection-in-a-split.md)
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
+- [Usage can read lower than before while an origin is out of reach](usage-is-lower-in-a-fault.md)
+- [A zone that wakes freezes the other zones' viewers](waking-zone-freezes-the-others.md)
 
 ## Fixed
 
-- [A few viewers of a full edge freeze when its backup returns](a-returning-backup-costs-a-full-edge-frames.md)
 - [A sender's break counts as recorded time](a-break-counts-as-recorded.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)
@@ -135,6 +139,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A replaced sender returns on its old session](a-replaced-sender-returns-on-its-old-session.md)
 - [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)
 - [A return from a replay takes a failover seat](a-return-from-a-replay-takes-a-failover-seat.md)
+- [A few viewers of a full edge freeze when its backup returns](a-returning-backup-costs-a-full-edge-frames.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A slow retry displaces a newer sender](a-slow-retry-displaces-a-newer-sender.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
@@ -182,6 +187,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A good chain was refused, and a cut one taken](chain-misjudged.md)
 - [A change of layer asked for a keyframe that it could not use](change-asks-too-near-a-keyframe.md)
 - [`check` gave a run faults that it never had](check-invents-faults.md)
+- [The check passed a stream that had only one gateway](check-passes-a-lone-gateway.md)
 - [Another session's check silenced a viewer's address](check-takes-an-address.md)
 - [A choice that was made just before an edge failed was lost](choice-lost-as-an-edge-fails.md)
 - [A clip begins on the lowest layer](clip-begins-on-the-lowest-layer.md)
@@ -190,13 +196,16 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
 - [A stock hls.js that plays a commentary can stop at a change of sender](commentary-plays-through-a-hole.md)
 - [Two common forms of AAC went on air silent](common-aac-was-silent.md)
+- [Compilers ran beside the tests in real time](compilers-ran-beside-tests-in-real-time.md)
 - [A connected sender's long break takes its full time](connected-senders-break-takes-time.md)
 - [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
 - [A door closed a connection under its client's next request](connection-closed-early.md)
 - [The player's controls did not fit a phone](controls-overflow-a-phone.md)
+- [A conversion that was made smaller stayed so](conversion-stays-small.md)
 - [A folder with several takes that is copied back loses what came meanwhile](copied-back-folder-counts-takes-apart.md)
 - [One corrupt SPS led every later keyframe](corrupt-sps-kept.md)
 - [A crowd doubles on a path that its requests fill](crowd-doubles-beside-its-requests.md)
+- [An edge that was only crowded emptied itself onto peers that were nearly full](crowded-edge-is-emptied.md)
 - [With a spare origin, one cut link left an edge's viewers dark](cut-beside-a-spare-origin.md)
 - [One cut link darkened the stream that still arrived, for viewers of several](cut-darkens-a-viewers-other-streams.md)
 - [One cut link darkened the viewers of a stream that still reached every edge](cut-darkens-other-streams.md)
@@ -215,6 +224,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Refusals multiply, because decoded structs share their maps](decoded-structs-share-their-maps.md)
 - [A deleted recording is called unavailable once a packager has left](deleted-recording-called-unavailable.md)
 - [Stock viewers got delta frames without their references during ICE restarts](delta-frames-after-a-jump.md)
+- [The player on the device check had no stylesheet](device-check-has-no-stylesheet.md)
 - [A keyframe that a client has discarded is sent again](discarded-keyframe-is-sent-again.md)
 - [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
 - [A picture counted as disposable though leaving it out damaged the next ones](disposable-picture-takes-a-number.md)
@@ -246,10 +256,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An earlier timeline is not recorded](earlier-timeline-is-not-recorded.md)
 - [A session that is handed over before its first frame waits for a new keyframe](early-hand-over-skips-the-cache.md)
 - [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
+- [A store that lost its disk spoiled the rest of a live recording](emptied-store-spoils-the-rest.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
 - [Viewers of an ended broadcast still counted](ended-broadcast-keeps-its-viewers.md)
 - [When the chosen commentary ended, another language played](ended-commentary-gives-way-to-another.md)
 - [Streams that ended together stayed listed](ended-streams-stayed-listed.md)
+- [Evening out went wrong beside an edge whose calls were cut](evening-out-beside-a-cut-edge.md)
 - [A long recording is slow to replay, and loses to a short one](every-request-parses-the-recording.md)
 - [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
 - [A restored backup that expires takes a newer take with it](expired-backup-takes-a-newer-take.md)
@@ -329,6 +341,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Idle HTTP/2 connections took four times the bound on memory](http2-memory.md)
 - [Nothing warned of a state directory that hung](hung-state-directory.md)
 - [A session is lost if its edge fails during an ICE restart](ice-restart-uncovers-a-session.md)
+- [The lab misplaced the SRTP indexes of an edge that got a session back](index-tap-misplaces-a-returning-edge.md)
 - [Appending a name joined it to the last](joined-names.md)
 - [A viewer who joined late in a long group lost it while catching up](joiner-loses-a-long-group.md)
 - [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
@@ -368,6 +381,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Viewers left a zone that had room, or were sent back to one that had none](leaving-a-zone.md)
 - [The judge passed false refusals, and ignored a witness's wire after a cut](lenient-judge.md)
 - [The player cannot start HLS once the node that served it has gone](libraries-go-with-their-node.md)
+- [A test of VP8 failed by chance on a busy machine](libvpx-goes-by-the-clock.md)
+- [A recording named segments that a lifecycle rule had deleted](lifecycle-rule-leaves-journals.md)
 - [A lifecycle rule makes all of a long stream's recording unusable](lifecycle-rule-takes-the-init.md)
 - [Only one origin told a sender of its limit](limit-at-another-origin.md)
 - [Good viewers were refused for the failures of others](limit-by-address.md)
@@ -449,9 +464,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Newcomers were told not-live while a standby was sending](not-live-with-a-standby.md)
 - [Offers that never connect could fill a public fleet](offers-that-never-connect.md)
 - [A client of 0.6.0 crashed its edge](old-client-crashes-its-edge.md)
+- [A packager on an old state directory obeys an old order for a moment](old-disk-obeys-an-old-order.md)
 - [A refused post from an old release's door overtakes a confirmed one](old-door-posts-late.md)
 - [A silent node made the fleet view 2 s old](old-fleet-view.md)
 - [Old frames return around HLS](old-frames-return-around-hls.md)
+- [In a large fleet, a fault that all edges share made most of them degraded](old-loads-single-every-edge-out.md)
 - [An old message stayed over the video after a fall back to HLS](old-message-over-hls.md)
 - [An earlier narrower token's timer ends a session early](old-timer-ends-a-narrowed-session.md)
 - [The newer of two senders was replaced by the older](older-sender-wins.md)
@@ -521,6 +538,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A node that accepts no token looks ready, or dead](ready-while-refusing-tokens.md)
 - [A node that had missed a rotation came back ready, and its 401 ended movers](ready-with-an-old-secret.md)
 - [A door was ready though every edge that it could use was drained](ready-with-drained-edges.md)
+- [The test of receipts had two seconds to spare](receipts-test-had-two-seconds-to-spare.md)
 - [The encoder recipes hung, or took a stream back](recipes.md)
 - [A replaced sender's reconnect took the stream back](reconnect-displaces.md)
 - [A stock sender that kept reconnecting kept the others at an origin that nobody heard](reconnecting-sender-keeps-others-unseen.md)
@@ -532,6 +550,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An empty edge said `full` to those who waited for the start](refused-offers-book-the-path.md)
 - [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
 - [A restarted relay was ready before it had its children's streams](relay-ready-before-its-streams.md)
+- [A relayed path was shown as UDP](relayed-path-is-shown-as-udp.md)
 - [The renditions of a replay or an export begin and stop apart](renditions-of-a-replay-begin-apart.md)
 - [A site's token could not be renewed at an edge without a door](renewal-at-an-edge-without-keys.md)
 - [A sender that had renewed was shown with its old holder](renewed-sender-old-holder.md)
@@ -634,6 +653,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [Sound that stops in its first segment renumbers a growing replay](sound-stops-in-its-first-segment.md)
 - [A mover got a keyframe twice if the sound trailed a sparse picture](sound-trails-a-sparse-picture.md)
+- [The lab's spinners died when a node was restarted](spinners-die-with-a-thread.md)
 - [The schedules of a drain in a split could put both senders on one side](split-drain-starts-too-soon.md)
 - [A split that came in two steps was not suspected](split-in-two-steps.md)
 - [A split went on though its edges had only crashed, and for ever in a fleet of two](split-outlasts-its-signs.md)
@@ -671,6 +691,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A replay has other numbers while retention rewrites it](sweep-shifts-a-replays-numbers.md)
 - [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
+- [A test of lines counted the offers of the join too](test-counted-the-offers-of-a-join.md)
+- [A test's token could expire before the page had shown it](test-token-expires-before-it-is-shown.md)
 - [The chart shows viewers while there are none](the-chart-shows-absent-viewers.md)
 - [The publish page hides a refused renewal](the-publish-page-hides-a-refused-renewal.md)
 - [On Kubernetes, viewers get no reason while every origin is down](the-service-has-no-doors.md)
@@ -705,6 +727,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`up` waited for a node that had ended](up-waits-for-an-ended-node.md)
 - [The changelog's upgrade step closed the doors of the release before](upgrade-step-closes-old-doors.md)
 - [The steps of an upgrade left viewers dark](upgrade-steps.md)
+- [A node that had been upgraded was still called old](upgraded-node-is-called-old.md)
 - [`drain` counted on a standby that could give no picture](useless-standby.md)
 - [Valid streams lost frames at the origin](valid-streams-dropped.md)
 - [The session log calls a vanished viewer `closed`](vanished-viewer-logged-as-closed.md)
@@ -729,7 +752,3 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Zero bytes in a secret file were taken for a secret](zeros-for-a-secret.md)
 - [Zeros in a playlist pass as a comment](zeros-in-a-playlist-pass-as-a-comment.md)
-- [The check passed a stream that had only one gateway](check-passes-a-lone-gateway.md)
-- [The player on the device check had no stylesheet](device-check-has-no-stylesheet.md)
-- [A relayed path was shown as UDP](relayed-path-is-shown-as-udp.md)
-- [A test of VP8 failed by chance on a busy machine](libvpx-goes-by-the-clock.md)
