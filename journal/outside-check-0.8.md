@@ -2,7 +2,7 @@
 
 A model that wrote none of the code listed what the brief and the manual promise, recorded what clients sent and got while nodes failed, and judged that record. It spent its time on what [the first check](outside-check.md) had not tried.
 
-All 24 worlds ran on **6e26a97f**, and most once before on 14c28157. Six ran again on **92130f14**, after the fixes below. **This is not the check after the last fixes.**
+All 24 worlds ran on **6e26a97f**, and most once before on 14c28157. Six ran again on **92130f14**, after the fixes below. [The check after the last fixes](#after-the-last-fixes) is at the end, and the sections before it describe these earlier runs.
 
 It found no breach of P1 to P3. It found seven faults in recordings and the API, of which three are fixed.
 
@@ -53,3 +53,43 @@ The judge is in Python, and reads only the clients' records, the API's answers, 
 
 Large audiences, pages of thousands, full bitrates and overload. Relays, and so P7. P6's limit on lag. Delay on any link, since the kernel had no `netem`. Wrong clocks, a power cut that drops unsynced writes, and a fleet with nodes of 0.7.1.
 Our browser player, the fleet page, HLS playback, the gateway, revocation, the admin listener's TLS, the autoscaler's rule, webhooks' `Retry-After` and 410, lifecycle rules, and any store but SeaweedFS.
+
+## After the last fixes
+
+Another model that wrote none of the code ran all 24 worlds on **450ce568**, twelve at a time on nine cores. It ran them again on **7c300587**, which changes how a drain hands its totals over.
+**Two worlds failed in both runs.** Neither run found a breach of P1 to P3. No commit after 7c300587 was checked, and so not fddca22f, which changes revocations.
+
+| | 450ce568 | 7c300587 |
+|---|---|---|
+| Frames judged | 2.00 million | 2.07 million |
+| `renew` | **Failed.** A recording [stopped 3.06 s after its order](bugs/recording-stops-late.md), where the reference says 2 s. This is new | **Failed** in the same way, at 3.03 s |
+| `s3-packager` | **Failed,** as [is known](bugs/drain-leaves-the-spool.md). After a disk was lost at a stream's end, `recording.ready` never came, so no event told of the holes | **Failed** in the same way |
+| `alone` and `onair`, which failed before their fixes | Passed | Passed |
+| The other 20 worlds | Passed | Passed |
+| Worlds whose clients were starved | None | Seven, each within its first 17 s. They passed, and were not run again alone for lack of time |
+| Longest freeze as a zone is lost or returns | 2.42 s | 2.98 s |
+| Longest freeze at an unwell edge | 3.35 s, on the narrowed link. That passes the world's limit of 5 s, but [breaks P6](bugs/narrowed-edge-is-left-late.md) | 2.67 s |
+| Stock clients that completed the handshake. With loss, the world lets a fifth of each kind fail, or two | 623 of 630 | 623 of 630 |
+
+These four ran once each on 450ce568, one at a time. The last two are scripts that reproduced faults of 0.7.1, and take no seed.
+
+| Run | Result |
+|---|---|
+| `faults/door-cut-off`, seed 58213 | Passed, with all seven promises kept. Five of 1,500 viewers were refused, and the longest gap in a failover was 1.1 s |
+| `faults/far-zones`, seed 58217 | Passed. The longest gap in a failover was 2.2 s. P3 was untested, since no request reached a sender |
+| A zone with three quarters of the audience loses power | Passed. None of its 54 Go clients and 28 stock viewers stayed dark, and the longest freeze was 0.9 s. The script does not judge stock newcomers, most of whom ask the dead door and get no answer |
+| An edge stops for 0.6 s in every 1.1 s | Passed. It was found degraded and emptied. Its 21 viewers were frozen for 5.4% of the time, against 45% with 0.7.1, and the others not at all |
+
+### What the manual promises beyond these checks
+
+P1 to P7 are all in the lists above, though P7 and P6's limit on lag only as not tried. The manual's pages on the API, tokens, webhooks, recordings, HLS, migration, standbys and running a fleet were read against those lists and [the first check's](outside-check.md). The reference pages were not.
+The manual also promises the following, which neither check lists as tried. Only the project's own tests can speak for them.
+
+- Viewers go home and move to new edges with no gap.
+- An overloaded edge takes its steps in order, and `--when-full`, `--reserve-edges` and the declared rates of admission hold.
+- A rotation of the cluster secret drops no session, and an upgrade or a rollback freezes video for under a second.
+- Timed messages come once and in order. Captions, rewind and retention work.
+- A standby that states no trail is closed, and `spillway check` measures trails.
+- Only a partition's majority sends webhooks, and a gateway's `feed.*` events come.
+- A full or failing disk stops no live viewer.
+- AV1, H.265, several codecs in one stream, media over TCP and TURN, `--acme` and `--xdp` work.
