@@ -57,7 +57,7 @@ Our browser player, the fleet page, HLS playback, the gateway, revocation, the a
 ## After the last fixes
 
 Another model that wrote none of the code ran all 24 worlds on **450ce568**, twelve at a time on nine cores. It ran them again on **7c300587**, which changes how a drain hands its totals over.
-**Two worlds failed in both runs.** Neither run found a breach of P1 to P3. No commit after 7c300587 was checked, and so not fddca22f, which changes revocations.
+**Two worlds failed in both runs.** Neither run found a breach of P1 to P3. Only seven worlds ran on the later f842f63f, and none tries its change to revocations.
 
 | | 450ce568 | 7c300587 |
 |---|---|---|
@@ -66,7 +66,7 @@ Another model that wrote none of the code ran all 24 worlds on **450ce568**, twe
 | `s3-packager` | **Failed,** as [is known](bugs/drain-leaves-the-spool.md). After a disk was lost at a stream's end, `recording.ready` never came, so no event told of the holes | **Failed** in the same way |
 | `alone` and `onair`, which failed before their fixes | Passed | Passed |
 | The other 20 worlds | Passed | Passed |
-| Worlds whose clients were starved | None | Seven, each within its first 17 s. They passed, and were not run again alone for lack of time |
+| Worlds whose clients were starved | None | Seven, each within its first 17 s. They passed. On f842f63f they passed again, unstarved, with all seven side by side |
 | Longest freeze as a zone is lost or returns | 2.42 s | 2.98 s |
 | Longest freeze at an unwell edge | 3.35 s, on the narrowed link. That passes the world's limit of 5 s, but [breaks P6](bugs/narrowed-edge-is-left-late.md) | 2.67 s |
 | Stock clients that completed the handshake. With loss, the world lets a fifth of each kind fail, or two | 623 of 630 | 623 of 630 |

@@ -4,6 +4,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
+- [A recording stops later than the API says](recording-stops-late.md)
 - [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
