@@ -4,7 +4,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
-- [A recording stops later than the API says](recording-stops-late.md)
 - [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
@@ -24,6 +23,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock Pion viewer can take over 3 s to start on a link that loses much](pion-starts-late-on-a-lossy-link.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
+- [A recording stops up to 4 s after its order](recording-stops-late.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
