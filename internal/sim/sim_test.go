@@ -93,7 +93,7 @@ func TestSchedules(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(schedules)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			first, count := uint64(1), cmp.Or(*seeds, testkit.Seeds(schedules[name].seeds))
+			first, count := *firstSeed, cmp.Or(*seeds, testkit.Seeds(schedules[name].seeds))
 			if *seeds == 0 && *oneSeed == 0 && schedules[name].large() {
 				testkit.Slow(t)
 			}
