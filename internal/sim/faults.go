@@ -166,3 +166,18 @@ func (r reach) String() string {
 		viewers: "viewers", nodes: "nodes", everyone: "everyone",
 	}[r]
 }
+
+// delayCalls adds to the round trip of TCP between nodes. Media, feeds and viewers' requests are untouched.
+func (w *world) delayCalls(late time.Duration) (mend func()) {
+	w.step("calls between nodes are %v late", late)
+	w.network.CallDelay = func(from, to netip.Addr) time.Duration {
+		if from.As4()[0] == nodeNetwork && to.As4()[0] == nodeNetwork {
+			return late / 2
+		}
+		return 0
+	}
+	return func() {
+		w.step("calls are prompt again")
+		w.network.CallDelay = nil
+	}
+}
