@@ -7,7 +7,7 @@ import { search } from '../assets/common/search.js';
 import { sleep } from '../assets/common/sleep.js';
 
 /** @typedef {{ms?: number, reason?: string, retryAfter?: number, lasts?: number}} Reply */
-/** @typedef {{name?: string, doors: string[], home?: string, shared?: string, replies: Reply[], random?: number, from?: number, for: number, offers?: string}} Case */
+/** @typedef {{name?: string, doors: string[], home?: string, shared?: string, sender?: boolean, replies: Reply[], random?: number, from?: number, for: number, offers?: string}} Case */
 
 const STEP_MS = 5;
 
@@ -16,12 +16,12 @@ const STEP_MS = 5;
  * @param {import('node:test').TestContext} t
  * @param {Case} played
  */
-async function play(t, { doors, home, shared = '', replies, random = 0, from = 0, for: length }) {
+async function play(t, { doors, home, shared = '', sender = false, replies, random = 0, from = 0, for: length }) {
   let now = 0;
   let count = 0;
   t.mock.timers.enable({ apis: ['setTimeout'] });
   t.mock.method(performance, 'now', () => now);
-  const policy = Object.assign(new Policy(() => random, home), { shared });
+  const policy = Object.assign(new Policy(() => random, home), { shared, sender });
   /** @type {Record<'offers' | 'outcomes' | 'discarded', string[]>} */
   const log = { offers: [], outcomes: [], discarded: [] };
 

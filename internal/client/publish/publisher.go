@@ -72,6 +72,7 @@ func Dial(ctx context.Context, config Config, patient bool) (*Publisher, error) 
 	}
 	p := &Publisher{config: config, stopped: make(chan struct{}), policy: retry.New(rand.Float64), beganAt: time.Now().Round(0)}
 	p.policy.OneOfferADoor = true // another server may take a second offer for a second sender
+	p.policy.Sender = true
 	var err error
 	if p.doors, p.path, p.query, err = dial.ParseEndpoint(config.Endpoint, "/whip/", config.Doors); err != nil {
 		return nil, err

@@ -34,6 +34,10 @@ const (
 	// A crowd that asked more often would keep busy doors busy.
 	promptOffers           = 6
 	offerEvery, quickEvery = 2500 * time.Millisecond, time.Second
+	// Late answers, and sessions that never connect, are how a saturated fleet fails. Once they have gone on for backOffAfter,
+	// each costs a viewer more: up to half of the time since then. So the crowd's offers soon cost less than its video would.
+	// No failure holds the next offer back for longer than mostBackOff.
+	backOffAfter, mostBackOff = 8 * time.Second, 10 * time.Second
 )
 
 // Policy is one client's pace. It lasts through any number of searches for a session.
@@ -45,10 +49,13 @@ type Policy struct {
 	// Shared is an address that has named itself as the first alternative, as that of a zone's balancer does. If the first offer of a search
 	// stays unanswered there, it gets the second, shortly before the next door does. That one may be in another zone.
 	Shared string
+	// Sender keeps its pace however late the doors are, since an audience waits for it.
+	Sender bool
 
 	random  func() float64
 	spent   mono.Time // when every offer that was sent will have been earned back
 	granted mono.Time // when the last session was
+	late    mono.Time // since when offers have failed slowly, or sessions have failed to connect
 	doubts  int       // how many more refusals of its token it will not believe
 	worked  bool      // some offer has been granted
 	search  *search
@@ -91,6 +98,11 @@ func New(random func() float64) *Policy { return &Policy{random: random} }
 // last session was granted only a moment ago: a server that accepts offers and then fails must not be called in a tight loop.
 func (p *Policy) Begin(failedSessions int) {
 	p.search = &search{doors: map[string]doorState{}}
+	if failedSessions == 0 {
+		p.late = 0
+	} else {
+		p.backOff(p.granted)
+	}
 	if p.granted != 0 {
 		p.search.nextAt = p.granted.Add(p.jitter(2 * leastPause << min(failedSessions, 3)))
 	}
@@ -172,6 +184,7 @@ func (o Offer) EndScouting() {
 // Granted ends the search with a session.
 func (p *Policy) Granted(now mono.Time) {
 	p.search, p.granted, p.doubts, p.worked = nil, now, denialsBelieved-1, true
+	p.spent = min(p.spent, now.Add(promptOffers*offerEvery)) // if this session plays, its failover pays for no back-off
 }
 
 // Doubts counts a refusal that would end the client, and reports whether to ask on all the same. If its token has
@@ -194,9 +207,13 @@ func (p *Policy) Failed(now mono.Time, offer Offer, reason signal.Reason, retryA
 	s := offer.search
 	switch {
 	case reason == signal.Queued: // the door has paced the crowd, so the offer counts for nothing
-		p.spent, s.failures = p.spent.Add(-offerEvery), 0
+		p.spent, p.late, s.failures = p.spent.Add(-offerEvery), 0, 0
 	case now.Sub(offer.At) < HedgeAfter:
 		p.spent = p.spent.Add(quickEvery - offerEvery)
+	case reason == signal.NotLive: // a distant viewer must not miss the start
+		p.late = 0
+	case p.Wants(offer):
+		p.backOff(now)
 	}
 	if s.failures++; reason != "" {
 		s.hasTurn = reason == signal.Queued
@@ -227,6 +244,17 @@ func (p *Policy) Failed(now mono.Time, offer Offer, reason signal.Reason, retryA
 		s.heldUntil = max(s.heldUntil, freeAt)
 	}
 	return final || s.failedDoors >= doors
+}
+
+// backOff charges for a failure that may have cost a busy fleet much.
+func (p *Policy) backOff(now mono.Time) {
+	if p.late == 0 {
+		p.late = now
+	}
+	if overdue := now.Sub(p.late).Truncate(time.Second) - backOffAfter; overdue > 0 && !p.Sender {
+		latest := now.Add((promptOffers-1)*offerEvery + mostBackOff)
+		p.spent = min(p.spent.Add(p.jitter(min(overdue/2, mostBackOff))), latest)
+	}
 }
 
 // TurnsHome reports whether a refusal at a door sends the client home, and puts that first in turn if so.

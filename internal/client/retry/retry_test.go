@@ -67,6 +67,7 @@ type table struct {
 		Doors        []string
 		Replies      []reply
 		Random       float64
+		Sender       bool
 		From, For    int
 	}
 }
@@ -101,7 +102,7 @@ func TestTheCasesThatThePlayerPasses(t *testing.T) {
 		var offers []string
 		count := 0
 		policy := New(func() float64 { return c.Random })
-		policy.Home, policy.Shared = c.Home, c.Shared
+		policy.Home, policy.Shared, policy.Sender = c.Home, c.Shared, c.Sender
 		play(policy, c.Doors, c.For, func(door string, at int) reply {
 			if count++; at >= c.From {
 				offers = append(offers, fmt.Sprint(door, at))

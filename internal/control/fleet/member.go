@@ -68,12 +68,17 @@ func (m Member) Alias() string {
 // DoorKind is what a client needs of a front door. Any door is of the zero kind.
 type DoorKind struct {
 	HTTPS, Public bool
+	// Crowd is set for viewers, who must not take the processors of the nodes that feed the edges.
+	Crowd bool
 }
 
 // HasDoor reports whether clients can reach a front door of that kind at the member.
 func (m Member) HasDoor(kind DoorKind) bool {
 	return m.URL != "" && (!kind.HTTPS || strings.HasPrefix(m.URL, "https:")) && (!kind.Public || m.Public)
 }
+
+// TakesCrowds reports whether the member's roles are meant for viewers.
+func (m Member) TakesCrowds() bool { return m.Has(Edge) || m.Has(Door) }
 
 // Has reports whether the member has the role.
 func (m Member) Has(role Role) bool { return slices.Contains(m.Roles, role) }

@@ -5,12 +5,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/fnv"
+	"maps"
 	"math/rand/v2"
 	"slices"
 )
 
-// enoughDoors is how many edges with doors a zone needs for its origins and relays to be
-// spared. A crowd of moving viewers takes processor time, and many edges depend on theirs.
+// enoughDoors is how many edges with doors a zone needs for its origins and relays to be spared, and a fleet for them
+// to be spared viewers. A crowd of moving viewers takes processor time, and many edges depend on theirs.
 const enoughDoors = 4
 
 // enoughDedicatedDoors is how many nodes of the role Door it needs for all others to be spared.
@@ -71,6 +72,9 @@ func newView(alive, absent []Member) *View {
 	v.digest = binary.BigEndian.AppendUint64(nil, digest)
 	for _, kind := range []DoorKind{{}, {HTTPS: true}, {Public: true}, {HTTPS: true, Public: true}} {
 		v.doors[kind] = doorsByZone(alive, kind)
+		zones := maps.Clone(v.doors[kind])
+		kind.Crowd = true
+		v.doors[kind] = v.spareTheTree(zones)
 	}
 	return v
 }
@@ -90,6 +94,31 @@ func doorsByZone(members []Member, kind DoorKind) map[string][]Member {
 			zones[zone] = dedicated
 		} else if edges := with(Edge); len(edges) >= enoughDoors {
 			zones[zone] = edges
+		}
+	}
+	return zones
+}
+
+// spareTheTree leaves only the doors that are meant for crowds, if the fleet has enough of those in any zones.
+// A zone whose edges could be reached by no other door keeps its own.
+func (v *View) spareTheTree(zones map[string][]Member) map[string][]Member {
+	var dedicated, others int
+	for _, doors := range zones {
+		for _, door := range doors {
+			if door.Has(Door) {
+				dedicated++
+			} else if door.TakesCrowds() {
+				others++
+			}
+		}
+	}
+	if dedicated < enoughDedicatedDoors && dedicated+others < enoughDoors {
+		return zones
+	}
+	for zone, doors := range zones {
+		doors = slices.DeleteFunc(slices.Clone(doors), func(m Member) bool { return !m.TakesCrowds() })
+		if len(doors) > 0 || len(v.InZone(Edge, zone)) == 0 {
+			zones[zone] = doors
 		}
 	}
 	return zones

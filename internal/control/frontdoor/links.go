@@ -58,7 +58,11 @@ func (d *Door) linkLostDoors(header http.Header, r *http.Request) {
 		return
 	}
 	kind := d.kindFor(r, d.config.Members())
-	for _, door := range fleet.Sample(slices.DeleteFunc(slices.Clone(parted), func(m fleet.Member) bool { return !m.HasDoor(kind) }), lostDoors) {
+	doors := slices.DeleteFunc(slices.Clone(parted), func(m fleet.Member) bool { return !m.HasDoor(kind) })
+	if slices.ContainsFunc(doors, fleet.Member.TakesCrowds) {
+		doors = slices.DeleteFunc(doors, func(m fleet.Member) bool { return !m.TakesCrowds() })
+	}
+	for _, door := range fleet.Sample(doors, lostDoors) {
 		header.Add("Link", "<"+door.URL+`>; rel="related"`)
 	}
 }
@@ -80,7 +84,7 @@ func fromViewer(r *http.Request) bool {
 // unless there is no other and it shows a good token.
 func (d *Door) kindFor(r *http.Request, view *fleet.View) fleet.DoorKind {
 	// A sender has shown a token, and a session's URL needs none.
-	kind := fleet.DoorKind{HTTPS: d.secure(r), Public: d.config.Public && fromViewer(r)}
+	kind := fleet.DoorKind{HTTPS: d.secure(r), Public: d.config.Public && fromViewer(r), Crowd: fromViewer(r)}
 	if shown := token.Bearer(r); kind.Public && shown != "" {
 		near, far := view.SampleDoors(kind, d.config.Zone, 2)
 		if !slices.ContainsFunc(append(near, far...), func(door fleet.Member) bool { return door.Name != d.config.Name }) {

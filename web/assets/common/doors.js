@@ -48,10 +48,12 @@ export class Doors {
   /**
    * @param {string} home base URL of any node
    * @param {string} [token]
+   * @param {{sender?: boolean}} [role] a sender never backs off as far as a viewer does
    */
-  constructor(home, token) {
+  constructor(home, token, { sender = false } = {}) {
     this.#home = baseOf(home);
     this.#offers = new Policy(Math.random, this.#home);
+    this.#offers.sender = sender;
     this.token = token;
     this.#doors = [this.#home];
   }

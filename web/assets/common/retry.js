@@ -13,6 +13,8 @@ const MOST_PAUSE_MS = 2000;
 const PROMPT_OFFERS = 6;
 const OFFER_EVERY_MS = 2500;
 const QUICK_EVERY_MS = 1000;
+const BACK_OFF_AFTER_MS = 8000;
+const MOST_BACK_OFF_MS = 10000;
 const LEAST_SILENCE_MS = 600;
 const MOST_SILENCE_MS = 1250;
 const MOST_STAGGER_MS = 2000;
@@ -30,11 +32,15 @@ const UNASKED = { asked: -Infinity, freeAt: -Infinity, underWay: 0, failed: fals
 export class Policy {
   /** An address that has named itself as the first alternative. If a search's first offer stays unanswered there, it gets the second. */
   shared = '';
+  /** A sender keeps its pace however late the doors are. */
+  sender = false;
   #random;
   #home;
   /** When every offer that was sent will have been earned back. */
   #spent = -Infinity;
   #grantedAt = -Infinity;
+  /** Since when offers have failed slowly, or sessions have failed to connect. */
+  #lateSince = Infinity;
   /** @type {Search | undefined} */
   #search;
 
@@ -52,6 +58,8 @@ export class Policy {
    * @param {number} failedSessions how many in a row have failed to connect
    */
   begin(failedSessions) {
+    if (failedSessions === 0) this.#lateSince = Infinity;
+    else if (this.everGranted) this.#backOff(this.#grantedAt);
     const nextAt = this.#grantedAt + this.#jitter(2 * LEAST_PAUSE_MS * 2 ** Math.min(failedSessions, 3));
     this.#search = { nextAt, heldUntil: -Infinity, failures: 0, unfed: 0, told: false, sent: 0, abroad: false, homeUnsure: false, hasTurn: false, passedUp: false, doors: new Map() };
   }
@@ -126,6 +134,7 @@ export class Policy {
   granted(now) {
     this.#search = undefined;
     this.#grantedAt = now;
+    this.#spent = Math.min(this.#spent, now + PROMPT_OFFERS * OFFER_EVERY_MS);
   }
 
   /** Gives the last offer back, whose session is dropped although nothing has failed. */
@@ -146,8 +155,11 @@ export class Policy {
     const turn = reason === 'queued' || !!waitMs;
     if (turn) { // the door has paced the crowd, so the offer counts for nothing
       this.#spent -= OFFER_EVERY_MS;
+      this.#lateSince = Infinity;
       search.failures = 0;
     } else if (now - at < HEDGE_MS) this.#spent += QUICK_EVERY_MS - OFFER_EVERY_MS;
+    else if (reason === 'not-live') this.#lateSince = Infinity;
+    else if (search === this.#search) this.#backOff(now);
     search.failures++;
     if (reason === 'unfed') search.unfed++;
     if (door === this.#home) search.homeUnsure = reason === 'unavailable';
@@ -190,6 +202,18 @@ export class Policy {
       search.doors.set(next, { ...UNASKED, underWay: underWay - Number(next === door), failed });
     }
     return true;
+  }
+
+  /**
+   * Charges for a failure that may have cost a busy fleet much.
+   * @param {number} now
+   */
+  #backOff(now) {
+    this.#lateSince = Math.min(this.#lateSince, now);
+    const overdue = Math.floor((now - this.#lateSince) / 1000) * 1000 - BACK_OFF_AFTER_MS;
+    if (overdue <= 0 || this.sender) return;
+    const latest = now + (PROMPT_OFFERS - 1) * OFFER_EVERY_MS + MOST_BACK_OFF_MS;
+    this.#spent = Math.min(this.#spent + this.#jitter(Math.min(overdue / 2, MOST_BACK_OFF_MS)), latest);
   }
 
   /** @param {number} ms */

@@ -39,7 +39,7 @@ const layers = byId('layers', HTMLElement);
 const meter = new Meter();
 const noWebRTC = lackOfWebRTC();
 const frameWatch = new FrameWatch();
-const doors = new Doors(server);
+const doors = new Doors(server, undefined, { sender: true });
 const saved = new Settings(location.pathname, [source, camera, microphone, height, codec, simulcast, sound, priority]);
 
 /** What is being previewed or sent. @type {{media: MediaStream, loudness?: Loudness} | undefined} */
