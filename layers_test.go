@@ -40,7 +40,7 @@ var layers = []struct {
 	packages string
 }{
 	{shared, `internal/base/mono internal/base/hold internal/base/prefetch internal/base/pressure internal/base/stack internal/base/hugepages internal/base/host internal/media internal/base/mailbox internal/base/structmap internal/base/statefile internal/base/recent internal/base/ntp internal/media/repair internal/media/timed internal/control/protocol internal/control/framing internal/control/signal
-		internal/media/codec/cut internal/media/codec/levels internal/media/codec/h264/slicedata internal/media/codec/h264 internal/media/codec/h265 internal/media/codec/vp8 internal/media/codec/av1 internal/media/codec/opus internal/media/codec internal/media/assemble
+		internal/media/codec/cut internal/media/codec/rbsp internal/media/codec/levels internal/media/codec/h264/slicedata internal/media/codec/h264 internal/media/codec/h265 internal/media/codec/vp8 internal/media/codec/av1 internal/media/codec/opus internal/media/codec internal/media/assemble
 		internal/rtc/gcm internal/rtc/handshake internal/rtc/sdp internal/rtc/bulletin internal/rtc/xdp/standin internal/rtc/xdp internal/rtc/udp internal/rtc/transport internal/control/secret internal/control/token internal/ops/audience internal/ops/status internal/ops/launch internal/ops/cli internal/ops/logqueue
 		internal/ingest/feed internal/ingest/mpegts internal/ingest/ffmpeg`},
 	{server, `internal/rtc/offer internal/origin/keyframe internal/origin/permit internal/origin/timeline internal/edge/lease internal/edge/meter internal/edge/cache internal/edge/bwe internal/edge/egress internal/edge/playout internal/control/affinity

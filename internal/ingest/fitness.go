@@ -58,6 +58,8 @@ func checkFitness(recutter codec.Recutter, p feed.Packet, frame *media.Frame, er
 	switch {
 	case errors.Is(err, h265.ErrReordered), isH265 && hevc.MayReorder() && p.PTS > p.DTS: // as in checkSequence
 		return errBFrames
+	case errors.Is(err, h265.ErrOpenGroup):
+		return unplayable("has open GOPs that cannot be closed", "turn off open GOP")
 	case errors.Is(err, h265.ErrInterlaced):
 		return errInterlaced
 	case errors.Is(err, av1.ErrProfile), errors.Is(err, h265.ErrProfile):

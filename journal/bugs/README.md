@@ -156,6 +156,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
 - [A stream with AV1 alone fails beside edges of 0.7.1](av1-beside-older-edges.md)
+- [AV1 by SRT goes on air as audio alone](av1-by-srt-becomes-audio.md)
 - [A session goes to a backup that lacks one of its streams](backup-lacks-a-stream.md)
 - [A backup played past a drain's cursor, and the next edge repeated those frames](backup-plays-past-a-drain.md)
 - [Backups kept a viewer's old address](backups-keep-an-old-address.md)
@@ -318,6 +319,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A good token was refused at a move](grace-at-a-move.md)
 - [A GStreamer sender's sound was now and then aligned by a guess](gstreamer-reports-rarely.md)
 - [A viewer's guess falls short of a drain's cursor](guess-short-of-a-drain.md)
+- [H.265 with B-frames and no composition times passes out of order](h265-order-judged-by-timestamps.md)
 - [A half-copied file threw out somebody else](half-copied-revocations.md)
 - [A hand-over just after a cut goes on without its keyframe](hand-over-just-after-a-cut.md)
 - [A hand-over just after a change of sender repeats an audio frame](hand-over-repeats-an-audio-frame.md)
@@ -485,6 +487,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
 - [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
 - [A restart of the only origin loses the peak](only-origin-loses-the-peak.md)
+- [A viewer who is sent to an open group of H.265 sees damaged pictures](open-group-resets-nothing.md)
 - [A sender's opening keyframe was thrown away](opening-keyframe-dropped.md)
 - [A full origin closed a whole crowd of senders, though some fitted](origin-closes-too-many.md)
 - [An origin lost frames from 32 senders, with cores idle](origin-collapses.md)
@@ -565,6 +568,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A repeated post reached viewers twice](repeated-post-came-twice.md)
 - [A post that was repeated with its key during a cut came twice](repeated-post-numbered-twice.md)
 - [A repeated offer with `replaces=` needs a seat of its own](repeated-replacement-is-refused.md)
+- [A feed that repeats its parameter sets loses seconds as its conversion begins](repeated-sets-taken-for-a-start.md)
 - [A conversion's next ffmpeg waited for a keyframe](replaced-ffmpeg-waited-for-a-keyframe.md)
 - [A replaced session that migrates is never ended](replaced-session-outlives-a-migration.md)
 - [A growing replay changes its gaps when the sound returns before the video](replay-lists-gaps-for-an-open-segment.md)
@@ -730,6 +734,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The steps of an upgrade left viewers dark](upgrade-steps.md)
 - [A node that had been upgraded was still called old](upgraded-node-is-called-old.md)
 - [`drain` counted on a standby that could give no picture](useless-standby.md)
+- [Valid H.265 is taken for malformed](valid-h265-taken-for-malformed.md)
 - [Valid streams lost frames at the origin](valid-streams-dropped.md)
 - [The session log calls a vanished viewer `closed`](vanished-viewer-logged-as-closed.md)
 - [On a very long path, a page doubted a sound handshake at once](very-long-path-doubts-a-sound-handshake.md)

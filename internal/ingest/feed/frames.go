@@ -8,15 +8,17 @@ import (
 	"time"
 
 	av1parser "github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+	h264parser "github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/vp9"
 
 	"spillway.example/spillway/internal/media/codec/av1"
+	"spillway.example/spillway/internal/media/codec/h264"
+	"spillway.example/spillway/internal/media/codec/h265"
+	"spillway.example/spillway/internal/media/codec/rbsp"
 )
 
-const recoveryPointSEI, mpeg2SequenceHeader = 6, 0xb3
+const mpeg2SequenceHeader = 0xb3
 
 // Units yields what lies between a picture's start codes. No unit is empty.
 func Units(picture []byte) iter.Seq[[]byte] {
@@ -38,24 +40,41 @@ func IsEntryPoint(codec Codec, picture []byte) bool {
 		var header vp9.Header
 		return header.Unmarshal(picture) == nil && !header.ShowExistingFrame && !header.NonKeyFrame
 	}
+	announced, predicted, fields := false, false, 0
 	for unit := range Units(picture) {
 		if marksEntryPoint(codec, unit) {
 			return true
 		}
+		if RoleOf(codec, unit) == FirstSlice {
+			fields++
+		}
+		// A second field may be predicted from the first.
+		announced, predicted = announced || isSequenceHeader(codec, unit), predicted || fields < 2 && isPredicted(codec, unit)
 	}
-	return false
+	return announced && !predicted // some encoders also repeat that header before pictures that need earlier ones
 }
 
 func marksEntryPoint(codec Codec, unit []byte) bool {
-	switch codec {
-	case H264:
-		kind := h264.NALUType(unit[0] & 0x1f)
-		return kind == h264.NALUTypeIDR || kind == h264.NALUTypeSPS || kind == h264.NALUTypeSEI && len(unit) > 1 && unit[1] == recoveryPointSEI
-	case HEVC:
-		kind := h265.NALUType(unit[0] >> 1)
-		return kind >= h265.NALUType_BLA_W_LP && kind <= h265.NALUType_CRA_NUT
-	case MPEG2Video:
-		return unit[0] == mpeg2SequenceHeader
+	return codec == H264 && (h264parser.NALUType(unit[0]&0x1f) == h264parser.NALUTypeIDR || h264.IsRecoveryPoint(unit)) || codec == HEVC && h265.IsKeySlice(unit)
+}
+
+func isSequenceHeader(codec Codec, unit []byte) bool {
+	return codec == H264 && h264parser.NALUType(unit[0]&0x1f) == h264parser.NALUTypeSPS || codec == MPEG2Video && unit[0] == mpeg2SequenceHeader
+}
+
+// isPredicted reports whether a unit is a slice of H.264 or a picture header of MPEG-2, and not intra.
+func isPredicted(codec Codec, unit []byte) bool {
+	header := rbsp.Reader{Data: unit[1:]}
+	switch role := RoleOf(codec, unit); {
+	case codec == H264 && (role == FirstSlice || role == LaterSlice):
+		const kinds, intra, switchingIntra = 5, 2, 4 // table 7-6
+		header.Skip(1)
+		kind := header.Unsigned() % kinds
+		return kind != intra && kind != switchingIntra
+	case codec == MPEG2Video && role == FirstSlice:
+		const temporalReferenceBits, intra = 10, 1 // H.262, 6.2.3
+		header.Bits(temporalReferenceBits)
+		return header.Bits(3) != intra
 	}
 	return false
 }
@@ -99,15 +118,15 @@ func ShapeOf(codec Codec, picture []byte) Shape {
 }
 
 func shapeOfUnit(codec Codec, unit []byte) Shape {
-	var avc h264.SPS
-	var hevc h265.SPS
+	var avc h264parser.SPS
 	switch {
-	case codec == H264 && h264.NALUType(unit[0]&0x1f) == h264.NALUTypeSPS && avc.Unmarshal(unit) == nil:
-		vui := cmp.Or(avc.VUI, new(h264.SPS_VUI))
+	case codec == H264 && isSequenceHeader(codec, unit) && avc.Unmarshal(unit) == nil:
+		vui := cmp.Or(avc.VUI, new(h264parser.SPS_VUI))
 		return Shape{avc.Width(), avc.Height(), vui.AspectRatioIdc, vui.SarWidth, vui.SarHeight}
-	case codec == HEVC && h265.NALUType(unit[0]>>1) == h265.NALUType_SPS_NUT && hevc.Unmarshal(unit) == nil:
-		vui := cmp.Or(hevc.VUI, new(h265.SPS_VUI))
-		return Shape{hevc.Width(), hevc.Height(), vui.AspectRatioIdc, vui.SarWidth, vui.SarHeight}
+	case codec == HEVC:
+		if sps, ok := h265.ReadSequence(unit); ok {
+			return Shape{sps.Width, sps.Height, sps.Aspect, sps.SARWidth, sps.SARHeight}
+		}
 	case codec == MPEG2Video && unit[0] == mpeg2SequenceHeader && len(unit) > 4:
 		return Shape{Width: int(unit[1])<<4 | int(unit[2]>>4), Height: int(unit[2]&0xf)<<8 | int(unit[3]), aspect: unit[4] >> 4}
 	}

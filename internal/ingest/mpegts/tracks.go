@@ -27,6 +27,7 @@ var (
 func describe(stream *astits.PMTElementaryStream) feed.Track {
 	const (
 		opusID, pcmID  = 'O'<<24 | 'p'<<16 | 'u'<<8 | 's', 'B'<<24 | 'S'<<16 | 'S'<<8 | 'D'
+		av1ID          = 'A'<<24 | 'V'<<16 | '0'<<8 | '1'
 		opusChannelTag = 0x80
 	)
 	if codec, ok := videoCodecs[stream.StreamType]; ok {
@@ -45,6 +46,8 @@ func describe(stream *astits.PMTElementaryStream) feed.Track {
 			track.Codec = feed.EAC3
 		case d.Registration != nil && d.Registration.FormatIdentifier == opusID:
 			track.Codec = feed.Opus
+		case d.Registration != nil && d.Registration.FormatIdentifier == av1ID:
+			track.Video, track.Codec = true, "AV1 in a transport stream" // which has start codes, unlike feed.AV1
 		case d.Registration != nil && d.Registration.FormatIdentifier == pcmID:
 			track.Codec = "SMPTE 302M PCM"
 		case d.Extension != nil && d.Extension.Tag == opusChannelTag && d.Extension.Unknown != nil && len(*d.Extension.Unknown) > 0:

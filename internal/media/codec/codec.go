@@ -1,6 +1,6 @@
 // Package codec is all that Spillway knows about the inside of an RTP payload.
 //
-// Nothing here decodes a picture or changes a coded byte. To add a codec, write
+// Nothing here decodes a picture or changes what it shows. To add a codec, write
 // a package with a Format and a Recutter, and name it in the table below.
 package codec
 

@@ -4,6 +4,7 @@ package cmaf
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec/av1"
+	"spillway.example/spillway/internal/media/codec/h265"
 )
 
 const audioRate, audioChannels = 48_000, 2
@@ -99,9 +101,18 @@ func VideoOf(name string) media.Codec {
 
 // ParseInit reads the Data of an Init.
 func ParseInit(data []byte) (*Init, error) {
-	path := mp4.BoxPath{mp4.BoxTypeMoov(), mp4.BoxTypeTrak(), mp4.BoxTypeMdia(), mp4.BoxTypeMinf(), mp4.BoxTypeStbl(), mp4.BoxTypeStsd(), mp4.BoxTypeAv01(), mp4.BoxTypeAv1C()}
-	if boxes, _ := mp4.ExtractBoxWithPayload(bytes.NewReader(data), nil, path); len(boxes) == 1 { // as in Header
-		return newInit(configureAV1(boxes[0].Payload.(*mp4.Av1C).ConfigOBUs), turnsIn(data))
+	// The library cannot read all of these two, as in Header.
+	if config, ok := configurationIn(data, mp4.BoxTypeAv01(), mp4.BoxTypeAv1C()).(*mp4.Av1C); ok {
+		return newInit(configureAV1(config.ConfigOBUs), turnsIn(data))
+	}
+	if config, ok := configurationIn(data, mp4.BoxTypeHvc1(), mp4.BoxTypeHvcC()).(*mp4.HvcC); ok {
+		var sets []byte // as a sample has them
+		for _, array := range config.NaluArrays {
+			for _, unit := range array.Nalus {
+				sets = append(binary.BigEndian.AppendUint32(sets, uint32(len(unit.NALUnit))), unit.NALUnit...)
+			}
+		}
+		return newInit(configureH265(sets), turnsIn(data))
 	}
 	var parsed fmp4.Init
 	if err := parsed.Unmarshal(bytes.NewReader(data)); err != nil {
@@ -113,13 +124,26 @@ func ParseInit(data []byte) (*Init, error) {
 	return newInit(parsed.Tracks[0].Codec, turnsIn(data))
 }
 
+// configurationIn returns a box from the sample entry of a section's only track, or nil.
+func configurationIn(data []byte, entry, box mp4.BoxType) mp4.IBox {
+	path := mp4.BoxPath{mp4.BoxTypeMoov(), mp4.BoxTypeTrak(), mp4.BoxTypeMdia(), mp4.BoxTypeMinf(), mp4.BoxTypeStbl(), mp4.BoxTypeStsd(), entry, box}
+	if boxes, _ := mp4.ExtractBoxWithPayload(bytes.NewReader(data), nil, path); len(boxes) == 1 {
+		return boxes[0].Payload
+	}
+	return nil
+}
+
 // Header returns the start of a file that has the given tracks, which are numbered from 1.
 func Header(tracks ...*Init) ([]byte, error) {
 	var header fmp4.Init
-	var standIn, original []byte // the library cannot read every sequence header of AV1, so it gets another of the same length
+	var standIn, original []byte // the library cannot read every sequence header of AV1 or SPS of H.265, so it gets another of the same length
 	for i, track := range tracks {
 		codec := track.codec
-		if config, isAV1 := codec.(*codecs.AV1); isAV1 {
+		switch config := codec.(type) {
+		case *codecs.H265:
+			standIn, original = h265.Outline(config.SPS), config.SPS
+			codec = &codecs.H265{VPS: config.VPS, SPS: standIn, PPS: config.PPS}
+		case *codecs.AV1:
 			plain := av1.WithoutTiming(config.SequenceHeader)
 			codec, standIn, original = &codecs.AV1{SequenceHeader: plain}, plain[1:], config.SequenceHeader[1:]
 		}

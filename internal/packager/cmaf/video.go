@@ -9,13 +9,14 @@ import (
 
 	av1parser "github.com/bluenviron/mediacommon/v2/pkg/codecs/av1"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
+	h265parser "github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mp4/codecs"
 
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/codec"
 	"spillway.example/spillway/internal/media/codec/av1"
+	"spillway.example/spillway/internal/media/codec/h265"
 )
 
 var errNoParameterSets = errors.New("a keyframe lacks its parameter sets")
@@ -104,8 +105,8 @@ func configureH264(data []byte) codecs.Codec {
 
 func configureH265(data []byte) codecs.Codec {
 	const mask = 0xff // only the base layer is carried
-	set := func(kind h265.NALUType) []byte { return lastUnit(data, mask, byte(kind)<<1) }
-	config := &codecs.H265{VPS: set(h265.NALUType_VPS_NUT), SPS: set(h265.NALUType_SPS_NUT), PPS: set(h265.NALUType_PPS_NUT)}
+	set := func(kind h265parser.NALUType) []byte { return lastUnit(data, mask, byte(kind)<<1) }
+	config := &codecs.H265{VPS: set(h265parser.NALUType_VPS_NUT), SPS: set(h265parser.NALUType_SPS_NUT), PPS: set(h265parser.NALUType_PPS_NUT)}
 	if len(config.VPS) == 0 || len(config.SPS) == 0 || len(config.PPS) == 0 {
 		return nil
 	}
@@ -130,15 +131,15 @@ func (i *Init) describeH264(config *codecs.H264) error {
 
 // describeH265 follows annex E of ISO/IEC 14496-15.
 func (i *Init) describeH265(config *codecs.H265) error {
-	var sps h265.SPS
-	if err := sps.Unmarshal(config.SPS); err != nil {
-		return fmt.Errorf("reading the SPS: %w", err)
+	sps, ok := h265.ReadSequence(config.SPS)
+	if !ok {
+		return errors.New("the SPS is malformed")
 	}
-	const compatibleAt, constraintsAt = 4, 8 // in an SPS that has been read
-	general, plain := sps.ProfileTierLevel, h264.EmulationPreventionRemove(config.SPS)
-	i.Video, i.Width, i.Height = media.H265, sps.Width(), sps.Height()
-	i.Codec = fmt.Sprintf("hvc1.%d.%X.%s%d.%X", general.GeneralProfileIdc, bits.Reverse32(binary.BigEndian.Uint32(plain[compatibleAt:])),
-		tier(general.GeneralTierFlag != 0, "L"), general.GeneralLevelIdc, plain[constraintsAt])
+	const highTier, profileBits, compatibleAt, constraintsAt, levelAt = 0x20, 0x1f, 1, 5, 11
+	general := sps.General
+	i.Video, i.Width, i.Height = media.H265, sps.Width, sps.Height
+	i.Codec = fmt.Sprintf("hvc1.%d.%X.%s%d.%X", general[0]&profileBits, bits.Reverse32(binary.BigEndian.Uint32(general[compatibleAt:])),
+		tier(general[0]&highTier != 0, "L"), general[levelAt], general[constraintsAt])
 	return nil
 }
 

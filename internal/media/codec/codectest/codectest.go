@@ -4,6 +4,7 @@ package codectest
 import (
 	"bytes"
 	"embed"
+	"fmt"
 	"os/exec"
 	"slices"
 	"strings"
@@ -40,11 +41,7 @@ func Clips() []Clip {
 // Pictures returns those of a clip.
 func Pictures(name string) (pictures [][]byte) {
 	if file, err := files.ReadFile("clips/" + name + ".h265"); err == nil {
-		delimiter := []byte("\x00\x00\x00\x01\x46\x01")
-		for _, picture := range bytes.Split(file, delimiter)[1:] {
-			pictures = append(pictures, slices.Concat(delimiter, picture))
-		}
-		return pictures
+		return splitH265(file)
 	}
 	reader, _, err := ivfreader.NewWith(bytes.NewReader(testkit.Must(files.ReadFile("clips/" + name + ".ivf"))))
 	for err == nil {
@@ -54,6 +51,28 @@ func Pictures(name string) (pictures [][]byte) {
 		}
 	}
 	return pictures
+}
+
+func splitH265(file []byte) (pictures [][]byte) {
+	delimiter := []byte("\x00\x00\x00\x01\x46\x01")
+	for _, picture := range bytes.Split(file, delimiter)[1:] {
+		pictures = append(pictures, slices.Concat(delimiter, picture))
+	}
+	return pictures
+}
+
+// EncodeH265 has x265 make so many pictures without B-frames, with some settings of its own. It skips the test if there is no ffmpeg.
+func EncodeH265(t *testing.T, pictures int, settings string) [][]byte {
+	t.Helper()
+	if _, err := exec.LookPath("ffmpeg"); err != nil {
+		t.Skip(err)
+	}
+	file, err := exec.Command("ffmpeg", strings.Fields(fmt.Sprintf("-v error -f lavfi -i testsrc2=s=160x96:r=30 -frames:v %d -c:v libx265 -tune zerolatency"+
+		" -x265-params log-level=error:pools=1:info=0:scenecut=0:aud=1:%s -f hevc -", pictures, settings))...).Output()
+	if err != nil {
+		t.Fatalf("encoding with %s: %v", settings, err)
+	}
+	return splitH265(file)
 }
 
 // Hashes returns one for each picture that ffmpeg decodes. It skips the test if there is no ffmpeg, and fails it on any complaint.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec/rbsp"
 	"spillway.example/spillway/internal/media/timed"
 )
 
@@ -33,15 +34,24 @@ func SEI(accessUnit []byte) iter.Seq2[int, []byte] {
 	}
 }
 
+// IsRecoveryPoint reports whether a unit is SEI that marks a place to start which is not an IDR picture.
+func IsRecoveryPoint(unit []byte) bool {
+	if unit[0]&typeMask != typeSEI {
+		return false
+	}
+	recoveryPoint, _ := parseSEI(unit)
+	return recoveryPoint
+}
+
 // EachMessage visits the whole messages of an SEI unit until a visit returns false, and reports whether none has.
 func EachMessage(unit []byte, visit func(kind int, payload []byte) bool) bool {
-	for r := (&bitReader{data: unit[1:]}); len(r.data) > 1; {
+	for r := (&rbsp.Reader{Data: unit[1:]}); len(r.Data) > 1; {
 		kind, size := readSEINumber(r), readSEINumber(r)
 		var payload []byte
-		for ; size > 0 && !r.failed; size-- {
-			payload = append(payload, byte(r.bits(8)))
+		for ; size > 0 && !r.Failed; size-- {
+			payload = append(payload, byte(r.Bits(8)))
 		}
-		if !r.failed && !visit(int(kind), payload) {
+		if !r.Failed && !visit(int(kind), payload) {
 			return false
 		}
 	}

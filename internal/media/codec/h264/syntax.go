@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"spillway.example/spillway/internal/media/codec/h264/slicedata"
+	"spillway.example/spillway/internal/media/codec/rbsp"
 )
 
 const (
@@ -50,19 +51,19 @@ func (s *sequenceSet) unusualPixels() string {
 
 // parseSequenceSet follows section 7.3.2.1.1 as far as the cropping.
 func parseSequenceSet(unit []byte) (sequenceSet, error) {
-	r := &bitReader{data: unit[1:]}
-	profile := r.bits(8)
-	r.bits(16) // constraints and level
-	set := sequenceSet{id: r.unsigned(), syntax: slicedata.Sequence{Chroma: slicedata.Chroma420, LumaDepth: 8, ChromaDepth: 8}}
+	r := &rbsp.Reader{Data: unit[1:]}
+	profile := r.Bits(8)
+	r.Bits(16) // constraints and level
+	set := sequenceSet{id: r.Unsigned(), syntax: slicedata.Sequence{Chroma: slicedata.Chroma420, LumaDepth: 8, ChromaDepth: 8}}
 	if slices.Contains(highProfiles, profile) {
 		set.readPixelFormat(r)
 	}
-	set.syntax.FrameNumberBits = int(r.unsigned()) + 4
+	set.syntax.FrameNumberBits = int(r.Unsigned()) + 4
 	set.readPictureOrder(r)
-	r.skip(1) // max_num_ref_frames
-	set.gapsAllowed = r.flag()
+	r.Skip(1) // max_num_ref_frames
+	set.gapsAllowed = r.Flag()
 	width, height := set.readSize(r)
-	if r.failed || set.id > maxSequenceID || set.syntax.Chroma > slicedata.Chroma444 || set.syntax.FrameNumberBits > 16 ||
+	if r.Failed || set.id > maxSequenceID || set.syntax.Chroma > slicedata.Chroma444 || set.syntax.FrameNumberBits > 16 ||
 		min(width, height) <= 0 || max(width, height) > math.MaxUint16 {
 		return sequenceSet{}, errSequenceSet
 	}
@@ -71,47 +72,47 @@ func parseSequenceSet(unit []byte) (sequenceSet, error) {
 }
 
 // readPixelFormat also passes over the scaling lists that follow it.
-func (s *sequenceSet) readPixelFormat(r *bitReader) {
+func (s *sequenceSet) readPixelFormat(r *rbsp.Reader) {
 	lists := 8
-	if s.syntax.Chroma = int(r.unsigned()); s.syntax.Chroma == slicedata.Chroma444 {
-		s.syntax.SeparatePlanes, lists = r.flag(), 12
+	if s.syntax.Chroma = int(r.Unsigned()); s.syntax.Chroma == slicedata.Chroma444 {
+		s.syntax.SeparatePlanes, lists = r.Flag(), 12
 	}
-	s.syntax.LumaDepth, s.syntax.ChromaDepth = 8+int(r.unsigned()), 8+int(r.unsigned())
-	r.flag() // qpprime_y_zero_transform_bypass_flag
-	if r.flag() {
+	s.syntax.LumaDepth, s.syntax.ChromaDepth = 8+int(r.Unsigned()), 8+int(r.Unsigned())
+	r.Flag() // qpprime_y_zero_transform_bypass_flag
+	if r.Flag() {
 		for list := range lists {
-			if r.flag() {
+			if r.Flag() {
 				skipScalingList(r, list)
 			}
 		}
 	}
 }
 
-func skipScalingList(r *bitReader, list int) {
+func skipScalingList(r *rbsp.Reader, list int) {
 	size := 4 * 4
 	if list >= 6 {
 		size = 8 * 8
 	}
 	for scale := 8; size > 0 && scale != 0; size-- {
-		scale = (scale + r.signed()) & 0xff
+		scale = (scale + r.Signed()) & 0xff
 	}
 }
 
-func (s *sequenceSet) readPictureOrder(r *bitReader) {
-	switch r.unsigned() {
+func (s *sequenceSet) readPictureOrder(r *rbsp.Reader) {
+	switch r.Unsigned() {
 	case 0:
-		s.syntax.OrderBits = int(r.unsigned()) + 4
+		s.syntax.OrderBits = int(r.Unsigned()) + 4
 	case 1:
-		s.syntax.OrderDeltas = !r.flag()
-		r.skip(2)
-		r.skip(r.unsigned())
+		s.syntax.OrderDeltas = !r.Flag()
+		r.Skip(2)
+		r.Skip(r.Unsigned())
 	}
 }
 
 // readSize returns the picture's size in pixels, after cropping.
-func (s *sequenceSet) readSize(r *bitReader) (width, height int64) {
+func (s *sequenceSet) readSize(r *rbsp.Reader) (width, height int64) {
 	chroma := s.syntax.Chroma
-	s.syntax.Columns, s.syntax.Rows = int(r.unsigned())+1, int(r.unsigned())+1
+	s.syntax.Columns, s.syntax.Rows = int(r.Unsigned())+1, int(r.Unsigned())+1
 	width, height = int64(s.syntax.Columns)*macroblock, int64(s.syntax.Rows)*macroblock
 	stepX, stepY := int64(1), int64(1) // pixels per unit of cropping
 	if chroma == slicedata.Chroma420 || chroma == slicedata.Chroma422 {
@@ -120,23 +121,23 @@ func (s *sequenceSet) readSize(r *bitReader) (width, height int64) {
 	if chroma == slicedata.Chroma420 {
 		stepY = 2
 	}
-	if s.syntax.Interlaced = !r.flag(); s.syntax.Interlaced {
-		s.syntax.AdaptiveFields = r.flag()
+	if s.syntax.Interlaced = !r.Flag(); s.syntax.Interlaced {
+		s.syntax.AdaptiveFields = r.Flag()
 		s.syntax.Rows, height, stepY = 2*s.syntax.Rows, 2*height, 2*stepY
 	}
-	s.syntax.DirectInference = r.flag()
-	if cropped := r.flag(); cropped {
-		width -= stepX * (int64(r.unsigned()) + int64(r.unsigned()))
-		height -= stepY * (int64(r.unsigned()) + int64(r.unsigned()))
+	s.syntax.DirectInference = r.Flag()
+	if cropped := r.Flag(); cropped {
+		width -= stepX * (int64(r.Unsigned()) + int64(r.Unsigned()))
+		height -= stepY * (int64(r.Unsigned()) + int64(r.Unsigned()))
 	}
 	return width, height
 }
 
 // parsePictureSet returns a picture parameter set's id, and that of the sequence set that it uses.
 func parsePictureSet(unit []byte) (id, sequenceID uint32, err error) {
-	r := &bitReader{data: unit[1:]}
-	id, sequenceID = r.unsigned(), r.unsigned()
-	if r.failed || id > maxPictureID || sequenceID > maxSequenceID {
+	r := &rbsp.Reader{Data: unit[1:]}
+	id, sequenceID = r.Unsigned(), r.Unsigned()
+	if r.Failed || id > maxPictureID || sequenceID > maxSequenceID {
 		return 0, 0, errPictureSet
 	}
 	return id, sequenceID, nil
@@ -147,16 +148,16 @@ type sliceHeader struct {
 	first        bool // it starts at macroblock 0
 	bidirected   bool
 	pictureSetID uint32
-	rest         bitReader // what follows can be read only with the sequence set
+	rest         rbsp.Reader // what follows can be read only with the sequence set
 }
 
 func parseSliceHeader(unit []byte) (sliceHeader, error) {
 	const sliceTypes, sliceB, sliceI = 5, 1, 2 // table 7-6 lists the five types twice
-	r := bitReader{data: unit[1:]}
-	header := sliceHeader{first: r.unsigned() == 0}
-	kind := r.unsigned()
-	header.bidirected, header.pictureSetID = kind%sliceTypes == sliceB, r.unsigned()
-	if r.failed || kind >= 2*sliceTypes || header.pictureSetID > maxPictureID {
+	r := rbsp.Reader{Data: unit[1:]}
+	header := sliceHeader{first: r.Unsigned() == 0}
+	kind := r.Unsigned()
+	header.bidirected, header.pictureSetID = kind%sliceTypes == sliceB, r.Unsigned()
+	if r.Failed || kind >= 2*sliceTypes || header.pictureSetID > maxPictureID {
 		return header, errSliceHeader
 	}
 	if unit[0]&typeMask == typeIDR && (unit[0]&priorityMask == 0 || kind%sliceTypes != sliceI) {
@@ -170,31 +171,30 @@ func (h sliceHeader) frameNumber(set sequenceSet) uint32 { return h.readFrameNum
 
 func (h *sliceHeader) readFrameNumber(set sequenceSet) uint32 {
 	if set.syntax.SeparatePlanes {
-		h.rest.bits(2)
+		h.rest.Bits(2)
 	}
-	return h.rest.bits(set.syntax.FrameNumberBits)
+	return h.rest.Bits(set.syntax.FrameNumberBits)
 }
 
 // wholeFrame returns the slice's frame_num, and reports whether the header shows that it codes a frame and not one field.
 func (h sliceHeader) wholeFrame(set sequenceSet) (number uint32, ok bool) {
 	number = h.readFrameNumber(set)
-	field := set.syntax.Interlaced && h.rest.flag()
-	return number, !field && !h.rest.failed
+	field := set.syntax.Interlaced && h.rest.Flag()
+	return number, !field && !h.rest.Failed
 }
 
 // parseSEI reports whether an SEI unit holds a recovery point, with which an encoder marks a place
 // to start that is not an IDR picture, and whether its messages end where the unit does.
 func parseSEI(unit []byte) (recoveryPoint, whole bool) {
-	r := &bitReader{data: unit[1:]}
-	for len(r.data) > 1 {
+	r := &rbsp.Reader{Data: unit[1:]}
+	for len(r.Data) > 1 {
 		kind, size := readSEINumber(r), readSEINumber(r)
-		recoveryPoint = recoveryPoint || kind == seiRecoveryPoint && !r.failed
-		for ; size > 0 && !r.failed; size-- {
-			r.load()
+		recoveryPoint = recoveryPoint || kind == seiRecoveryPoint && !r.Failed
+		for ; size > 0 && !r.Failed; size-- {
+			r.Bits(8)
 		}
-		r.left = 0
 	}
-	return recoveryPoint, len(r.data) == 1 && r.data[0] == stopBit
+	return recoveryPoint, len(r.Data) == 1 && r.Data[0] == stopBit
 }
 
 // wellFormed reports whether a unit is of a common kind, and reads as one as far as that can be told without the others.
@@ -226,9 +226,9 @@ func wellFormed(unit []byte) bool {
 	return err == nil
 }
 
-func readSEINumber(r *bitReader) (sum uint32) {
+func readSEINumber(r *rbsp.Reader) (sum uint32) {
 	for {
-		part := r.bits(8)
+		part := r.Bits(8)
 		if sum += part; part != 0xff {
 			return sum
 		}

@@ -15,6 +15,7 @@ import (
 const (
 	lastNonReference  = 14 // the even types up to this one are no reference for their own sub-layer
 	firstKey, lastKey = 16, 21
+	typeIDR, lastIDR  = 19, 20
 	typeVPS           = 32
 	typeSPS           = 33
 	typePPS           = 34
@@ -24,6 +25,8 @@ const (
 	typeSuffixSEI     = 40
 	typeAggregate     = 48
 	typeFragment      = 49
+	typePACI          = 50 // the last of the payload format's own
+	typeDolbyVision   = 62
 )
 
 const (
@@ -49,6 +52,11 @@ func temporalID(unit []byte) int { return int(unit[1]&7) - 1 }
 func isSlice(kind byte) bool { return kind < typeVPS }
 
 func isKey(kind byte) bool { return kind >= firstKey && kind <= lastKey }
+
+func isIDR(kind byte) bool { return kind >= typeIDR && kind <= lastIDR }
+
+// IsKeySlice reports whether a unit is part of a picture for random access.
+func IsKeySlice(unit []byte) bool { return wellFormed(unit) && isKey(typeOf(unit)) }
 
 func isParameterSet(kind byte) bool { return kind >= typeVPS && kind <= typePPS }
 
@@ -150,10 +158,10 @@ func (Format) Plausible(payload []byte) bool {
 		return false
 	}
 	if typeOf(payload) == typeFragment {
-		return len(payload) > headerBytes && payload[headerBytes]&pieceType <= typeSuffixSEI
+		return len(payload) > headerBytes && (payload[headerBytes]&pieceType <= typeSuffixSEI || payload[headerBytes]&pieceType == typeDolbyVision)
 	}
-	_, err := gather([][]byte{payload})
-	return err == nil
+	units, _ := gather([][]byte{payload})
+	return len(units) > 0 || typeOf(payload) == typeDolbyVision
 }
 
 // inHigherLayer reports whether nuh_layer_id is above zero.
@@ -165,7 +173,7 @@ func (Format) IsKey(payloads [][]byte) bool {
 	return first && isKey(kind)
 }
 
-// gather puts a frame's units together. They may share memory with the payloads.
+// gather puts a frame's units together, without those of unspecified types. They may share memory with the payloads.
 func gather(payloads [][]byte) (units [][]byte, _ error) {
 	var open []byte // what has come of a fragmented unit
 	for _, payload := range payloads {
@@ -192,11 +200,16 @@ func gather(payloads [][]byte) (units [][]byte, _ error) {
 			units = append(units, payload)
 		}
 	}
-	if open != nil || slices.ContainsFunc(units, func(unit []byte) bool { return !wellFormed(unit) || typeOf(unit) >= typeAggregate }) {
+	if open != nil || slices.ContainsFunc(units, func(unit []byte) bool {
+		return !wellFormed(unit) || typeOf(unit) >= typeAggregate && typeOf(unit) <= typePACI
+	}) {
 		return nil, errMalformed
 	}
-	return units, nil
+	return slices.DeleteFunc(units, isUnspecified), nil
 }
+
+// isUnspecified reports whether a unit is of a type that decoders ignore (section 7.4.2.2). RTP cannot carry all of those.
+func isUnspecified(unit []byte) bool { return typeOf(unit) >= typeAggregate }
 
 // Unpack appends the frame's NAL units to dst, each behind a start code.
 func (Format) Unpack(dst []byte, payloads [][]byte) ([]byte, error) {
@@ -207,7 +220,7 @@ func (Format) Unpack(dst []byte, payloads [][]byte) ([]byte, error) {
 	return dst, err
 }
 
-// split returns the units of an Annex B access unit, or nothing if it has no start codes or a unit without a header.
+// split returns the units of an Annex B access unit that have a specified type, or nothing if it has no start codes or a unit without a header.
 func split(frame []byte) (units [][]byte) {
 	before, frame, _ := bytes.Cut(frame, startCode[1:])
 	if len(bytes.TrimLeft(before, "\x00")) > 0 {
@@ -220,7 +233,7 @@ func split(frame []byte) (units [][]byte) {
 			return nil
 		}
 	}
-	return units
+	return slices.DeleteFunc(units, isUnspecified)
 }
 
 // Pack cuts an Annex B access unit. It returns nothing if that is malformed.

@@ -21,34 +21,32 @@ var (
 )
 
 // Recutter implements codec.Recutter. It keeps the track's parameter sets, and puts them before every keyframe.
+// Every keyframe that it yields is an IDR picture, so a viewer can be sent to it from any other picture.
 type Recutter struct {
 	sets   sets
 	inBand bool // some have come with the video, so a loss may have held others
 	unsent bool // a PPS has changed since the last frame
 
-	keyed      bool
-	subLayers  int  // as the latest keyframe's SPS has it
-	mayReorder bool // likewise
-	reordered  bool // it has, since an SPS last ruled that out
-
-	now, pictureAt uint32 // the timestamps of the next payloads, and of the last frame
+	keyed     bool
+	group     group // since the latest keyframe
+	reordered bool  // pictures have come out of order, since an SPS last ruled that out
 }
 
 // NewRecutter starts from the parameter sets in the SDP. It ignores malformed ones, since the stream may yet bring good ones.
 func NewRecutter(signalled [][]byte) *Recutter {
-	r := &Recutter{sets: sets{}}
+	r := &Recutter{sets: sets{}, group: group{sets: map[uint32]pictureSet{}}}
 	for _, unit := range signalled {
-		_, _ = r.sets.put(unit)
+		_, _ = r.put(unit)
 	}
 	return r
 }
 
 // MayReorder reports whether the latest keyframe allows for pictures that come out of order.
-func (r *Recutter) MayReorder() bool { return r.mayReorder }
+func (r *Recutter) MayReorder() bool { return r.group.sequence.mayReorder }
 
 // Begin implements codec.Recutter.
-func (r *Recutter) Begin(timestamp uint32, missing int) {
-	if r.now = timestamp; missing > 0 {
+func (r *Recutter) Begin(_ uint32, missing int) {
+	if missing > 0 {
 		r.forget()
 	}
 }
@@ -57,7 +55,7 @@ func (r *Recutter) Begin(timestamp uint32, missing int) {
 func (r *Recutter) Salvage([][]byte) { r.forget() }
 
 func (r *Recutter) forget() {
-	if r.inBand {
+	if r.group.unbroken = false; r.inBand {
 		clear(r.sets)
 	}
 }
@@ -87,22 +85,24 @@ func (r *Recutter) Recut(payloads [][]byte) (*media.Frame, error) {
 		sets, err = r.sets.from(typeVPS), r.takeKey(frame, coded[0])
 	case !r.keyed:
 		err = errNoKey
-	case r.mayReorder && int32(r.now-r.pictureAt) < 0:
-		r.reordered = true
 	case r.unsent:
 		sets = r.sets.from(typePPS)
 	default:
 		// No picture of its own sub-layer refers to it (section 7.4.2.2), and there is none above. Nor is picture order counted from it (8.3.1).
 		kind := typeOf(coded[0])
-		frame.Disposable = kind <= lastNonReference && kind%2 == 0 && temporalID(coded[0]) == r.subLayers-1 && len(coded) == len(units)
+		frame.Disposable = kind <= lastNonReference && kind%2 == 0 && temporalID(coded[0]) == r.group.sequence.subLayers-1 && len(coded) == len(units)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if r.reordered {
+	goesBack, err := r.group.take(units)
+	if r.reordered = r.reordered || goesBack; r.reordered {
 		return nil, ErrReordered
 	}
-	r.unsent, r.pictureAt, frame.Payloads = false, r.now, pack(sets, media.MaxPayload)
+	if r.keyed = err == nil; err != nil {
+		return nil, err
+	}
+	r.unsent, frame.Payloads = false, pack(sets, media.MaxPayload)
 	frame.Preamble = frame.Key && len(frame.Payloads) == 1
 	frame.Payloads = append(frame.Payloads, pack(units, media.MaxPayload)...)
 	return frame, nil
@@ -116,7 +116,7 @@ func (r *Recutter) absorb(units [][]byte) (rest [][]byte, _ error) {
 		case inHigherLayer(unit):
 			return nil, ErrProfile
 		case isParameterSet(kind):
-			changed, err := r.sets.put(unit)
+			changed, err := r.put(unit)
 			if r.inBand, r.unsent = true, r.unsent || changed && kind == typePPS; err != nil {
 				return nil, err
 			}
@@ -128,12 +128,19 @@ func (r *Recutter) absorb(units [][]byte) (rest [][]byte, _ error) {
 }
 
 func (r *Recutter) takeKey(frame *media.Frame, slice []byte) error {
-	sps, err := r.sets.sequenceOf(slice)
+	sequence, err := r.sets.sequenceOf(slice)
 	if r.keyed = err == nil; err != nil {
 		return err
 	}
-	r.subLayers, r.mayReorder = int(sps.MaxSubLayersMinus1)+1, slices.Max(sps.MaxNumReorderPics) > 0
-	r.reordered = r.reordered && r.mayReorder
-	frame.Width, frame.Height = uint16(min(sps.Width(), math.MaxUint16)), uint16(min(sps.Height(), math.MaxUint16))
+	r.group.sequence, r.reordered = sequence, r.reordered && sequence.mayReorder
+	frame.Width, frame.Height = uint16(min(sequence.Width, math.MaxUint16)), uint16(min(sequence.Height, math.MaxUint16))
 	return nil
+}
+
+func (r *Recutter) put(unit []byte) (changed bool, err error) {
+	if changed, err = r.sets.put(unit); changed && typeOf(unit) == typePPS {
+		set, _ := readPictureSet(unit)
+		r.group.sets[set.id] = set
+	}
+	return changed, err
 }

@@ -5,9 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/bits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h265"
 )
 
 const (
@@ -31,20 +28,19 @@ func SetID(unit []byte) (id uint32, ok bool) {
 	if len(unit) <= headerBytes {
 		return 0, false
 	}
-	var err error
 	switch typeOf(unit) {
 	case typeVPS:
-		id = uint32(unit[headerBytes] >> 4)
+		id, ok = uint32(unit[headerBytes]>>4), true
 	case typeSPS:
-		var sps h265.SPS
-		err = sps.Unmarshal(unit)
-		id = uint32(sps.ID)
+		var sequence Sequence
+		sequence, ok = ReadSequence(unit)
+		id = sequence.id
 	case typePPS:
-		id, err = bits.ReadGolombUnsigned(unit, new(8*headerBytes))
-	default:
-		return 0, false
+		var set pictureSet
+		set, ok = readPictureSet(unit)
+		id = set.id
 	}
-	return min(id, maxSetID), err == nil && id <= maxSetID
+	return min(id, maxSetID), ok
 }
 
 // put reports whether the set is new. A changed SPS ends every PPS, since those are read by it.
@@ -78,26 +74,16 @@ func (s sets) from(kind byte) (units [][]byte) {
 }
 
 // sequenceOf returns the SPS that a keyframe's first slice uses.
-func (s sets) sequenceOf(slice []byte) (sps h265.SPS, _ error) {
-	const flagsBeforeID = 2
-	id, err := bits.ReadGolombUnsigned(slice, new(8*headerBytes+flagsBeforeID))
-	pps, at := s[keyOf(typePPS, id)], 8*headerBytes
-	if pps == nil {
-		return sps, errNoParameterSets
-	}
-	for range 2 { // its own id, and then its SPS's
-		if err == nil {
-			id, err = bits.ReadGolombUnsigned(pps, &at)
-		}
-	}
-	if err != nil || id > maxSetID || sps.Unmarshal(s[keyOf(typeSPS, id)]) != nil || s[keyOf(typeVPS, uint32(sps.VPSID))] == nil {
-		return sps, errNoParameterSets
-	}
+func (s sets) sequenceOf(slice []byte) (Sequence, error) {
+	set, hasPPS := readPictureSet(s[keyOf(typePPS, min(openSlice(slice).setID, maxSetID+1))])
+	sequence, hasSPS := ReadSequence(s[keyOf(typeSPS, set.sequenceID)])
 	switch {
-	case sps.ChromaFormatIdc != chroma420 || max(sps.BitDepthLumaMinus8, sps.BitDepthChromaMinus8) > maxExtraBits:
-		return sps, ErrProfile
-	case sps.VUI != nil && sps.VUI.FieldSeqFlag:
-		return sps, ErrInterlaced
+	case !hasPPS || !hasSPS || s[keyOf(typeVPS, sequence.videoID)] == nil:
+		return sequence, errNoParameterSets
+	case sequence.chroma != chroma420 || max(sequence.extraLumaBits, sequence.extraChromaBits) > maxExtraBits:
+		return sequence, ErrProfile
+	case sequence.Fields:
+		return sequence, ErrInterlaced
 	}
-	return sps, nil
+	return sequence, nil
 }
