@@ -12,6 +12,6 @@
 
 **Two signatures for one token.** Anybody can turn an ECDSA signature into another good one. A fingerprint of the whole text would thus let a revoked token back in. For these methods the fingerprint leaves the signature out. A test shows both signatures accepted before the revocation, and both refused after it.
 
-**A set without usable keys** counts as a fault, and the old keys stay. A site that means to withdraw its only key must publish another.
+**A set without usable keys** counts as a fault, and the old keys stay. A site that means to withdraw its only key must publish another. That was wrong, and [an empty set now removes all keys](bugs/keys-in-force-were-not-the-published-ones.md).
 
 A token with HS256 takes the path that it took before, after one comparison of its header. The cost of the other methods to a join was not measured.

@@ -127,3 +127,27 @@ func TestASessionIsRenewedToASitesTokenAtAnEdgeThatLacksItsKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestATokenThatIsMeantForSomethingUnknownIsRefusedWithTheRemedy(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c, keys, file := newCluster(t), newSite(), filepath.Join(t.TempDir(), "keys.json")
+		c.write(file, keys.jwks())
+		door := c.add("all", "origin,edge", func(c *Config) { c.TokenKeys, c.StateDir = file, t.TempDir() })
+		c.publish(door, "game", 0)
+		list := func(shown string) response {
+			return c.do(http.MethodGet, door.self.URL+"/streams/cup", "", "Authorization", "Bearer "+shown)
+		}
+		c.expect(list(siteToken("ES256", "ES256", keys["ES256"], jwt.MapClaims{"aud": nil})), 200, "")
+		foreign := list(siteToken("ES256", "ES256", keys["ES256"], nil))
+		if c.expect(foreign, 401, signal.Unauthorized); !strings.Contains(foreign.body, "--token-audience") {
+			t.Errorf("the refusal is %s", foreign.body)
+		}
+		for method, key := range map[jwt.SigningMethod]any{jwt.SigningMethodES256: keys["ES256"], jwt.SigningMethodHS256: door.ring.Keys(secret.WatchTokens)[0]} {
+			extended := jwt.NewWithClaims(method, jwt.MapClaims{"action": "watch", "broadcast": "cup", "exp": time.Now().Add(time.Hour).Unix()})
+			c.expect(list(testkit.Must(extended.SignedString(key))), 200, "")
+			extended.Header["crit"], extended.Header["once"] = []string{"once"}, true
+			c.expect(list(testkit.Must(extended.SignedString(key))), 401, signal.Unauthorized)
+		}
+	})
+}

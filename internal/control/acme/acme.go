@@ -79,7 +79,16 @@ func (c *Certificate) note(event string, data map[string]any, log *slog.Logger) 
 // Manage loads the certificate or orders one, and keeps it renewed until the context ends. The door must be serving.
 func (c *Certificate) Manage(ctx context.Context) {
 	defer c.cache.Stop()
-	if err := errors.Join(c.discardIfDamaged(ctx), c.magic.ManageAsync(ctx, []string{c.domain})); err != nil {
+	discarding := c.discardIfDamaged(ctx)
+	// The library retries most failures itself, but gives some up, and reviews only the certificates that it has.
+	for c.magic.ObtainCertAsync(ctx, c.domain) != nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(min(c.reviewEvery, time.Minute)):
+		}
+	}
+	if err := errors.Join(discarding, c.magic.ManageAsync(ctx, []string{c.domain})); err != nil {
 		c.failure.Store(&err)
 	}
 	<-ctx.Done()

@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/intake"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -38,6 +39,9 @@ func (d *Door) identify(r *http.Request, query url.Values) (c caller, err error)
 	}
 	if !d.config.Public {
 		c.scope, c.holder, err = d.config.Tokens.CheckViewer(token.Bearer(r), c.ticket, broadcast, now)
+		if d.config.Tokens.Issuer.Keys != nil && time.Since(now) >= notablyHeld {
+			intake.Excuse(r) // it has waited for its site's keys, which says nothing of how busy the door is
+		}
 	}
 	return c, err
 }

@@ -1,10 +1,12 @@
 // Package jwks keeps the public keys with which another site signs watch tokens, as a JSON Web Key Set (RFC 7517) from a file or a URL.
 //
-// The last good set stays in use while its source fails, and a URL's is kept on disk for the next start. See journal/token-keys.md.
+// The usable keys of the latest well-formed set are in force, even if there are none. They stay so while the source fails,
+// and a URL's are kept on disk for a start at which it does. See journal/token-keys.md.
 package jwks
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -19,6 +21,7 @@ import (
 
 	"spillway.example/spillway/internal/base/statefile"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 )
 
 const (
@@ -26,8 +29,10 @@ const (
 	answerWithin = 2500 * time.Millisecond
 	// leastPause is the time between two readings of a URL, however many tokens name keys that it lacks.
 	leastPause = answerWithin * 3 / 5
-	// refreshEvery is how often a URL is read otherwise, and so how long a key holds once it has been removed.
-	refreshEvery = time.Minute
+	// refreshEvery is how often a URL is read otherwise. A removed key must be refused within a minute, even if a reading or two fail.
+	refreshEvery = 45 * time.Second
+	// retryEvery follows a reading that has failed.
+	retryEvery = 5 * time.Second
 )
 
 var errUnread = signal.Refuse(signal.Unavailable, "this node cannot read the keys that sign such tokens")
@@ -36,13 +41,20 @@ var errUnread = signal.Refuse(signal.Unavailable, "this node cannot read the key
 type Set struct {
 	source source
 	file   statefile.File[stored]
-	keys   atomic.Pointer[keys] // nil until some have been read
+	kept   *keys // the copy on disk, or nil. It may be of any age, so it counts only once a reading has failed
+	latest atomic.Pointer[reading]
 
 	saving  sync.Mutex
 	waiting singleflight.Group
 	mu      sync.Mutex // held through a reading
-	triedAt time.Time
-	problem error // of the latest reading
+}
+
+// reading is the outcome of one attempt to read the source.
+type reading struct {
+	began    time.Time
+	keys     *keys // those in force, or nil if none were ever read
+	problem  error
+	outdated chan struct{} // closed when the next has ended
 }
 
 // stored is a node's copy of a URL's keys.
@@ -51,106 +63,123 @@ type stored struct {
 	Keys json.RawMessage `json:"keys"`
 }
 
-// Open fails if the location is neither a file with keys nor a safe URL. It does not wait for a URL, but takes its copy from statePath, which may be empty.
+// Open fails if the location is neither a safe URL nor a JWKS file, or if none of a file's keys can check a token.
+// It does not wait for a URL, whose copy is kept at statePath, which may be empty.
 func Open(location, statePath string) (*Set, error) {
 	from, err := parseSource(location)
 	if err != nil {
 		return nil, err
 	}
 	s := &Set{source: from}
+	s.latest.Store(&reading{outdated: make(chan struct{})})
 	if from.url == nil {
 		_, err = s.Reload()
+		if read := s.latest.Load().keys; read != nil && (read.usable > 0 || len(read.skipped) == 0) {
+			err = nil
+		}
 		return s, err
 	}
 	s.file = statefile.File[stored]{Path: statePath, Version: 1}
-	if kept, err := s.file.Load(); err == nil && kept.URL == from.String() { // a damaged copy is replaced at the first reading
-		if parsed, err := parse(kept.Keys); err == nil {
-			s.keys.Store(parsed)
-		}
+	if kept, err := s.file.Load(); err == nil && kept.URL == from.String() {
+		s.kept, _ = parse(kept.Keys) // a damaged copy is replaced at the first reading
 	}
 	return s, nil
 }
 
-// Reload reads the source if that is due. It is for calling every second, and returns the latest reading's error.
+// Reload reads the source if that is due. It is for calling every second, and returns the latest reading's error,
+// or else a token.Doubt if the set has no keys, or some that cannot be used.
 func (s *Set) Reload() (changed bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	due := refreshEvery
-	if s.source.url == nil {
+	last, due := s.latest.Load(), refreshEvery
+	switch {
+	case s.source.url == nil:
 		due = 0
-	} else if s.keys.Load() == nil {
+	case last.keys == nil:
 		due = leastPause
+	case last.problem != nil:
+		due = retryEvery
 	}
-	if time.Since(s.triedAt) >= due {
+	if time.Since(last.began) >= due {
 		changed = s.read()
 	}
-	return changed, s.problem
+	if last = s.latest.Load(); last.problem != nil {
+		return changed, last.problem
+	}
+	if flaws := last.keys.flaws(); flaws != "" {
+		return changed, token.Doubt(fmt.Sprintf("%v: %s", s.source, flaws))
+	}
+	return changed, nil
 }
 
 // read needs the lock.
 func (s *Set) read() (changed bool) {
-	s.triedAt = time.Now()
+	last, next := s.latest.Load(), &reading{began: time.Now(), outdated: make(chan struct{})}
 	ctx, cancel := context.WithTimeout(context.Background(), answerWithin)
 	defer cancel()
 	text, err := s.source.read(ctx)
-	var parsed *keys
 	if err == nil {
-		parsed, err = parse(text)
+		next.keys, err = parse(text)
 	}
-	if s.problem = err; err != nil {
-		s.problem = fmt.Errorf("%v: %w", s.source, err)
-		return false
+	if err != nil {
+		next.keys, next.problem = cmp.Or(last.keys, s.kept), fmt.Errorf("%v: %w", s.source, err)
 	}
-	if old := s.keys.Swap(parsed); old != nil && bytes.Equal(old.text, parsed.text) {
-		return false
+	s.latest.Store(next)
+	close(last.outdated)
+	if changed = err == nil && (last.keys == nil || !bytes.Equal(last.keys.text, text)); changed {
+		go s.save()
 	}
-	go s.save()
-	return true
+	return changed
 }
 
 // save does without the copy if the disk fails. The node's other files then say so.
 func (s *Set) save() {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	_ = s.file.Save(stored{s.source.String(), s.keys.Load().text})
+	_ = s.file.Save(stored{s.source.String(), s.latest.Load().keys.text})
 }
 
-// Key implements token.PublicKeys. A key may have just been added, so it denies one only on a reading that began after the call.
-func (s *Set) Key(token *jwt.Token) (any, error) {
-	if known := s.keys.Load(); known != nil {
-		if key, err := known.find(token); !errors.Is(err, jwkset.ErrKeyNotFound) {
-			return key, err
+// Verify implements token.PublicKeys. A key may have just been added or replaced, so a token that no key
+// has signed is tried after every reading, and denied only on one that began after the call.
+func (s *Set) Verify(check func(jwt.Keyfunc) error) error {
+	came := time.Now()
+	var late <-chan time.Time
+	for {
+		last, err := s.latest.Load(), error(errUnread)
+		if last.keys != nil {
+			if err = check(last.keys.find); !errors.Is(err, jwkset.ErrKeyNotFound) && !errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+				return err
+			}
 		}
-	}
-	for came, late := time.Now(), time.After(answerWithin); ; {
+		if late == nil {
+			late = time.After(answerWithin)
+		} else if !last.began.Before(came) {
+			if last.problem != nil {
+				return errUnread
+			}
+			return err
+		}
 		select {
 		case <-late:
-			return nil, errUnread
-		case result := <-s.waiting.DoChan("", s.readSoon):
-			if began, _ := result.Val.(time.Time); began.Before(came) {
-				continue
-			} else if result.Err != nil {
-				return nil, errUnread
-			}
-			return s.keys.Load().find(token)
+			return errUnread
+		case <-last.outdated:
+		case <-s.waiting.DoChan("", s.readSoon):
 		}
 	}
 }
 
-// readSoon returns when its reading began.
 func (s *Set) readSoon() (any, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.source.url != nil {
-		time.Sleep(leastPause - time.Since(s.triedAt))
+		time.Sleep(leastPause - time.Since(s.latest.Load().began))
 	}
-	s.read()
-	return s.triedAt, s.problem
+	return s.read(), nil
 }
 
 // Doubt implements token.PublicKeys.
 func (s *Set) Doubt() error {
-	if s.keys.Load() == nil {
+	if s.latest.Load().keys == nil {
 		return errUnread
 	}
 	return nil

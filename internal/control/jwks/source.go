@@ -2,8 +2,6 @@ package jwks
 
 import (
 	"context"
-	"crypto/rsa"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -13,18 +11,11 @@ import (
 	"os"
 	"strings"
 
-	"github.com/MicahParks/jwkset"
-	"github.com/MicahParks/keyfunc/v3"
-	"github.com/golang-jwt/jwt/v5"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
-const (
-	maxBytes = 1 << 20
-	// leastRSABits is what RFC 7518 requires.
-	leastRSABits = 2048
-)
+const maxBytes = 1 << 20
 
 // source is a URL, or else a file.
 type source struct {
@@ -94,40 +85,4 @@ func (s source) read(ctx context.Context) ([]byte, error) {
 		return nil, errors.New("it has over 1 MiB")
 	}
 	return text, err
-}
-
-// keys is one content of a source.
-type keys struct {
-	text []byte
-	find jwt.Keyfunc
-}
-
-// parse leaves out the keys that cannot check a token, as RFC 7517 asks. It fails if none is left, since that is more likely a fault than a wish.
-func parse(text []byte) (*keys, error) {
-	var set struct{ Keys []json.RawMessage }
-	if err := json.Unmarshal(text, &set); err != nil {
-		return nil, fmt.Errorf(`it is no JWKS, which is JSON like {"keys": [...]}: %w`, err)
-	}
-	var usable []jwkset.JWK
-	for _, raw := range set.Keys {
-		key, err := jwkset.NewJWKFromRawJSON(raw, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
-		if err != nil || key.Marshal().USE == jwkset.UseEnc {
-			continue
-		}
-		if public, isRSA := key.Key().(*rsa.PublicKey); !isRSA || public.N.BitLen() >= leastRSABits {
-			usable = append(usable, key)
-		}
-	}
-	if len(usable) == 0 {
-		return nil, errors.New(`its member "keys" has no public key for RS256 of 2,048 bits or more, ES256 or EdDSA`)
-	}
-	storage := jwkset.NewMemoryStorage()
-	if err := storage.KeyReplaceAll(context.Background(), usable); err != nil {
-		return nil, err
-	}
-	finder, err := keyfunc.New(keyfunc.Options{Storage: storage})
-	if err != nil {
-		return nil, err
-	}
-	return &keys{text, finder.Keyfunc}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"errors"
+	"io"
 	"net/url"
 	"regexp"
 	"strings"
@@ -135,9 +136,13 @@ func headerIn(word string) string {
 
 // hasMember reports whether a part of a JWT is a JSON object with a member of that name.
 func hasMember(part, name string) bool {
-	text, err := base64.RawURLEncoding.DecodeString(part)
+	// It reads no further than the first mistake, since every suffix of a word may be tried.
+	text := json.NewDecoder(base64.NewDecoder(base64.RawURLEncoding, strings.NewReader(part)))
 	var members map[string]json.RawMessage
-	if err != nil || json.Unmarshal(text, &members) != nil {
+	if text.Decode(&members) != nil {
+		return false
+	}
+	if _, err := text.Token(); !errors.Is(err, io.EOF) {
 		return false
 	}
 	for member := range members {

@@ -17,9 +17,10 @@ var publicMethods = []string{jwt.SigningMethodRS256.Alg(), jwt.SigningMethodES25
 
 // PublicKeys are those of a site that signs watch tokens.
 type PublicKeys interface {
-	// Key is a jwt.Keyfunc. It may wait for a moment, and returns a *signal.Refusal if it cannot tell whether the site has the token's key.
-	Key(*jwt.Token) (any, error)
-	// Doubt returns a *signal.Refusal while it has no keys at all.
+	// Verify returns what check makes of the site's keys. It may wait for a moment and call check again with newer ones,
+	// and returns a *signal.Refusal if it cannot tell whether the site has the token's key.
+	Verify(check func(jwt.Keyfunc) error) error
+	// Doubt returns a *signal.Refusal until it knows the site's keys.
 	Doubt() error
 }
 
@@ -29,15 +30,26 @@ type Issuer struct {
 	Name, Audience string     // what iss and aud must say, unless they are empty
 }
 
-// key lets the site sign nothing but watch tokens.
-func (i Issuer) key(token *jwt.Token, claims *tokenClaims) (any, error) {
+// verify lets the site sign nothing but watch tokens, and those only for an audience that this node knows to be its own.
+// Some providers sign for all of their customers with the same keys.
+func (i Issuer) verify(text string, claims *tokenClaims, now time.Time, options ...jwt.ParserOption) error {
+	check := func(find jwt.Keyfunc) error {
+		return verifyWith(publicMethods, func(token *jwt.Token) (any, error) {
+			switch {
+			case i.Keys == nil:
+				return nil, signal.Refuse(signal.Unauthorized, "the token is signed with %s, and this node has no --token-keys", token.Method.Alg())
+			case claims.Action != Watch:
+				return nil, signal.Refuse(signal.Unauthorized, `a token that is signed with %s must have "action": "watch"`, token.Method.Alg())
+			case claims.audiences != nil && i.Audience == "":
+				return nil, signal.Refuse(signal.Unauthorized, `the token has the claim "aud", so this node needs --token-audience with the name that the site gives it`)
+			}
+			return find(token)
+		}, text, claims, now, options...)
+	}
 	if i.Keys == nil {
-		return nil, signal.Refuse(signal.Unauthorized, "the token is signed with %s, and this node has no --token-keys", token.Method.Alg())
+		return check(nil)
 	}
-	if claims.Action != Watch {
-		return nil, signal.Refuse(signal.Unauthorized, `a token that is signed with %s must have "action": "watch"`, token.Method.Alg())
-	}
-	return i.Keys.Key(token)
+	return i.Keys.Verify(check)
 }
 
 // check returns a *signal.Refusal for a watch token that is meant for something else. One under the fleet's own keys need not say what it is for.

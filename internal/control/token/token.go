@@ -118,14 +118,13 @@ func (v Verifier) Read(token string, wanted Scope, now time.Time) (Scope, signal
 // parse checks a token's signature and dates. It returns the claims even beside an error.
 func (v Verifier) parse(token string, now time.Time, options ...jwt.ParserOption) (*tokenClaims, error) {
 	claims := &tokenClaims{public: signedPublicly(token)}
-	methods, keys := secretMethods, secretKeys(func() [][]byte { return keysFor(v.Ring, claims) })
 	if claims.public && v.Vouched {
 		_, _, err := jwt.NewParser().ParseUnverified(token, claims)
 		return claims, err
 	} else if claims.public {
-		methods, keys = publicMethods, func(parsed *jwt.Token) (any, error) { return v.Issuer.key(parsed, claims) }
+		return claims, v.Issuer.verify(token, claims, now, options...)
 	}
-	return claims, verifyWith(methods, keys, token, claims, now, options...)
+	return claims, verifyWith(secretMethods, secretKeys(func() [][]byte { return keysFor(v.Ring, claims) }), token, claims, now, options...)
 }
 
 func (v Verifier) read(token string, wanted Scope, now time.Time, options ...jwt.ParserOption) (Scope, signal.Holder, error) {
@@ -204,7 +203,13 @@ func verifyWith(methods []string, keys jwt.Keyfunc, text string, claims jwt.Clai
 	if strings.ContainsAny(text, "\r\n") {
 		return jwt.ErrTokenMalformed
 	}
-	_, err := jwt.ParseWithClaims(text, claims, keys, append(options,
+	plainKeys := func(token *jwt.Token) (any, error) {
+		if _, has := token.Header["crit"]; has { // RFC 7515, 4.1.11
+			return nil, signal.Refuse(signal.Unauthorized, `the token's header has "crit", and this node knows no extension`)
+		}
+		return keys(token)
+	}
+	_, err := jwt.ParseWithClaims(text, claims, plainKeys, append(options,
 		jwt.WithValidMethods(methods),
 		jwt.WithStrictDecoding(),
 		jwt.WithExpirationRequired(),

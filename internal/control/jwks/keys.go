@@ -1,0 +1,92 @@
+package jwks
+
+import (
+	"context"
+	"crypto/rsa"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/MicahParks/jwkset"
+	"github.com/MicahParks/keyfunc/v3"
+	"github.com/golang-jwt/jwt/v5"
+)
+
+const (
+	// leastRSABits is what RFC 7518 requires.
+	leastRSABits = 2048
+	// mostNamed bounds the keys that one warning names.
+	mostNamed = 5
+)
+
+// keys is one content of a source.
+type keys struct {
+	text    []byte
+	finder  keyfunc.Keyfunc
+	usable  int
+	skipped []string // each key for signatures that is not usable, with the cause
+}
+
+// parse leaves out the keys that cannot check a token, as RFC 7517 asks.
+func parse(text []byte) (*keys, error) {
+	var set struct{ Keys []json.RawMessage }
+	err := json.Unmarshal(text, &set)
+	if err == nil && set.Keys == nil {
+		err = errors.New(`it has no member "keys"`)
+	}
+	if err != nil {
+		return nil, fmt.Errorf(`it is no JWKS, which is JSON like {"keys": [...]}: %w`, err)
+	}
+	parsed := &keys{text: text}
+	var usable []jwkset.JWK
+	for i, raw := range set.Keys {
+		var members jwkset.JWKMarshal
+		if err = json.Unmarshal(raw, &members); members.USE == jwkset.UseEnc {
+			continue
+		}
+		var key jwkset.JWK
+		if err == nil {
+			key, err = publicKey(members)
+		}
+		if err != nil {
+			parsed.skipped = append(parsed.skipped, fmt.Sprintf("key %d (kid %.64q) is left out: %s", i+1, members.KID, strings.ReplaceAll(err.Error(), "\n", ": ")))
+			continue
+		}
+		usable = append(usable, key)
+	}
+	storage := jwkset.NewMemoryStorage()
+	if err := storage.KeyReplaceAll(context.Background(), usable); err != nil {
+		return nil, err
+	}
+	parsed.usable = len(usable)
+	parsed.finder, err = keyfunc.New(keyfunc.Options{Storage: storage})
+	return parsed, err
+}
+
+// publicKey ignores a key's certificates and their digests. They prove nothing here, and some providers write them wrongly.
+func publicKey(members jwkset.JWKMarshal) (jwkset.JWK, error) {
+	members.X5C, members.X5T, members.X5TS256, members.X5U = nil, "", "", ""
+	key, err := jwkset.NewJWKFromMarshal(members, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
+	if public, isRSA := key.Key().(*rsa.PublicKey); err == nil && isRSA && public.N.BitLen() < leastRSABits {
+		err = errors.New("an RSA key needs 2,048 bits")
+	}
+	return key, err
+}
+
+// find is a jwt.Keyfunc.
+func (k *keys) find(token *jwt.Token) (any, error) {
+	if k.usable == 0 {
+		return nil, jwkset.ErrKeyNotFound
+	}
+	return k.finder.Keyfunc(token)
+}
+
+// flaws returns what an operator must know of the set, or "".
+func (k *keys) flaws() string {
+	var flaws []string
+	if k.usable == 0 {
+		flaws = append(flaws, "it has no public key for RS256, ES256 or EdDSA, so all of the site's tokens are refused")
+	}
+	return strings.Join(append(flaws, k.skipped[:min(len(k.skipped), mostNamed)]...), "; ")
+}
