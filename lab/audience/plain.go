@@ -6,10 +6,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 )
 
 const (
@@ -22,6 +25,15 @@ const (
 var (
 	requestBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, messageRoom) }}
 	replyBuffers   = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, messageRoom) }}
+
+	// idleConns are those of all viewers. One that asks again keeps a connection to each door that it has tried,
+	// and those must leave files for its sessions' sockets and for the offers that are under way.
+	idleConns     atomic.Int64
+	mostIdleConns = sync.OnceValue(func() int64 {
+		var files syscall.Rlimit
+		_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // it fails only for an unknown resource
+		return int64(min(files.Cur, math.MaxInt32) / 4)
+	})
 
 	errStale = errors.New("the server closed the connection without a reply")
 )
@@ -72,6 +84,7 @@ func (t *plainTransport) take(address string) net.Conn {
 	}
 	conn := t.idle[i].Conn
 	t.idle = slices.Delete(t.idle, i, i+1)
+	idleConns.Add(-1)
 	return conn
 }
 
@@ -86,10 +99,20 @@ func (t *plainTransport) exchange(conn idleConn, request *http.Request) (*http.R
 		conn.Close()
 		return response, err
 	}
+	t.keep(conn)
+	return response, nil
+}
+
+// keep closes the connection instead if the process cannot spare its file. That only makes the viewer's next request dearer.
+func (t *plainTransport) keep(conn idleConn) {
+	if idleConns.Add(1) > mostIdleConns() {
+		idleConns.Add(-1)
+		conn.Close()
+		return
+	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.idle = append(t.idle, conn)
-	return response, nil
 }
 
 func converse(conn net.Conn, request *http.Request) (*http.Response, error) {
@@ -125,5 +148,6 @@ func (t *plainTransport) CloseIdleConnections() {
 	for _, conn := range t.idle {
 		conn.Close()
 	}
+	idleConns.Add(-int64(len(t.idle)))
 	t.idle = nil
 }

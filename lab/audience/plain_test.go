@@ -58,3 +58,21 @@ func TestAPlainConnectionIsKeptUntilTheServerEndsIt(t *testing.T) {
 		t.Errorf("a cancelled request: %v after %d dials", err, dials)
 	}
 }
+
+func TestIdleConnectionsLeaveFilesForSessions(t *testing.T) {
+	allowed := mostIdleConns
+	defer func() { mostIdleConns = allowed }()
+	most := idleConns.Load() + 5
+	mostIdleConns = func() int64 { return most }
+	var transport plainTransport
+	defer transport.CloseIdleConnections()
+	for range 10 {
+		transport.keep(idleConn{Conn: &net.TCPConn{}})
+	}
+	if kept := len(transport.idle); kept == 0 || idleConns.Load() > most {
+		t.Errorf("it keeps %d of %d, where %d are allowed", kept, idleConns.Load(), most)
+	}
+	if transport.take(""); idleConns.Load() >= mostIdleConns() {
+		t.Error("a connection that is in use again still counts as idle")
+	}
+}

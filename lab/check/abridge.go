@@ -34,7 +34,7 @@ func Abridge(r *record.Record, limit int, fleet Fleet, faults []record.Fault) {
 		for i := range r.Viewers[kept:] {
 			t.judgeViewer(&r.Viewers[kept+i])
 		}
-		r.Omitted = []record.Omitted{{Viewers: r.Audience() - kept, Findings: t.findings()}}
+		r.Omitted = []record.Omitted{{Viewers: r.Audience() - kept, Findings: t.findings(), Flaws: t.flaws}}
 		r.Viewers = r.Viewers[:kept]
 	}
 }
@@ -68,6 +68,9 @@ func (t *trial) findings() (findings []record.Finding) {
 // judgeOmitted adds what the shards found among the viewers whom they left out.
 func (t *trial) judgeOmitted() {
 	for _, omitted := range t.Omitted {
+		for class, count := range omitted.Flaws {
+			t.countFlaws(class, count)
+		}
 		for i, found := range omitted.Findings[:min(len(omitted.Findings), len(t.promises))] {
 			p := &t.promises[i]
 			for _, violation := range found.Evidence {

@@ -136,6 +136,8 @@ var catalogue = []Figure{
 	{Name: "wire_ratio", Label: "UDP payload per verified byte, at witnesses", Unit: Ratio},
 	{Name: "wire_ratio_ip", Label: "The same with IP and UDP headers", Unit: Ratio},
 	{Name: "imbalance", Label: "Busiest edge above the mean, at the peak", Unit: Share},
+	{Name: "backed_up_max", Label: "Most sessions that one edge was listed as a backup of, before an edge failed", Unit: Count},
+	{Name: "backup_imbalance", Label: "The same, over the mean of all edges", Unit: Ratio},
 	{Name: "viewer_requests", Label: "Keyframe requests sent by viewers", Unit: Count, AtLeast: true},
 	{Name: "sender_requests", Label: "Keyframe requests that reached senders", Unit: Count},
 	{Name: "needless_requests", Label: "Times that a sender was asked with no cause on record, worst", Unit: Count},

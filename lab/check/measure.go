@@ -67,6 +67,7 @@ func (t *trial) measure(v *Verdict, taints []Taint) readings {
 	t.measureSavings(r)
 	t.measureKickoff(r)
 	t.measureBalance(r)
+	t.measureBackups(r)
 	t.measureClocks(r)
 	return r
 }

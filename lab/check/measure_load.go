@@ -89,3 +89,33 @@ func (t *trial) measureBalance(r readings) {
 		r.ratio("imbalance", most*edges-sum, sum)
 	}
 }
+
+// measureBackups compares the edges' work as backups. It goes by the answers, so it counts only until the first edge fails or drains.
+func (t *trial) measureBackups(r readings) {
+	until := record.Never
+	for _, f := range t.Faults {
+		if f.Effect == record.EdgeDead || f.Effect == record.EdgeDrain {
+			until = min(until, f.From)
+		}
+	}
+	sessions := map[string]float64{}
+	for i := range t.Viewers {
+		var backups []string
+		for _, s := range t.Viewers[i].Sessions {
+			if s.Admitted < until {
+				backups = s.Backups
+			}
+		}
+		for _, edge := range backups {
+			sessions[edge]++
+		}
+	}
+	var most, sum float64
+	for _, count := range sessions {
+		most, sum = max(most, count), sum+count
+	}
+	if sum > 0 {
+		r["backed_up_max"] = most
+		r.ratio("backup_imbalance", most*float64(t.fleet.Edges), sum)
+	}
+}

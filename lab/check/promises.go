@@ -55,19 +55,28 @@ func (t *trial) judgeViewer(v *record.Viewer) {
 
 // judgeFlaws holds the viewer's frames to P1 and P2.
 func (t *trial) judgeFlaws(v *record.Viewer) {
-	id := WholeChains
+	id, unsorted := WholeChains, v.FlawCount
 	for _, f := range v.Flaws {
 		id = WholeChains
 		if f.Kind == record.Repeat || f.Kind == record.Reorder {
 			id = SenderOrder
 		}
-		place := "at the decoder"
-		if f.Wire {
-			place = "on the wire"
-		}
-		t.violate(id, blame(v, f.At, f.Stream, f.Frame, "%s %s: %s", f.Kind, place, f.Detail))
+		t.violate(id, blame(v, f.At, f.Stream, f.Frame, "%s: %s", f.Class(), f.Detail))
+		t.promise(id).Broken += f.More
+		t.countFlaws(f.Class(), 1+f.More)
+		unsorted -= 1 + f.More
 	}
-	t.promise(id).Broken += v.FlawCount - len(v.Flaws)
+	if unsorted > 0 { // an older record has the kinds of only its first three
+		t.promise(id).Broken += unsorted
+		t.countFlaws("of no recorded kind", unsorted)
+	}
+}
+
+func (t *trial) countFlaws(class string, count int) {
+	if t.flaws == nil {
+		t.flaws = map[string]int{}
+	}
+	t.flaws[class] += count
 }
 
 // judgeStart holds a line's first frame to P4.

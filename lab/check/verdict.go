@@ -44,17 +44,18 @@ const (
 
 // Verdict is the judgement of one run.
 type Verdict struct {
-	Outcome  Outcome       `json:"outcome"`
-	Void     []string      `json:"void,omitempty"` // why the run is void
-	Promises []Promise     `json:"promises"`
-	Waits    Waits         `json:"waits"`
-	Figures  []Figure      `json:"figures"`
-	Unclean  map[Taint]int `json:"unclean,omitempty"` // viewers, by the first thing that spoilt their viewing
-	Faults   []FaultResult `json:"faults,omitempty"`
-	Groups   []GroupResult `json:"groups"`
-	Edges    []EdgeResult  `json:"edges"` // the worst first
-	Parts    []record.Part `json:"parts"`
-	Timeline Timeline      `json:"timeline"`
+	Outcome  Outcome        `json:"outcome"`
+	Void     []string       `json:"void,omitempty"` // why the run is void
+	Promises []Promise      `json:"promises"`
+	Waits    Waits          `json:"waits"`
+	Figures  []Figure       `json:"figures"`
+	Unclean  map[Taint]int  `json:"unclean,omitempty"` // viewers, by the first thing that spoilt their viewing
+	Flaws    map[string]int `json:"flaws,omitempty"`   // every flaw, by its kind and place
+	Faults   []FaultResult  `json:"faults,omitempty"`
+	Groups   []GroupResult  `json:"groups"`
+	Edges    []EdgeResult   `json:"edges"` // the worst first
+	Parts    []record.Part  `json:"parts"`
+	Timeline Timeline       `json:"timeline"`
 }
 
 // Broken reports whether a promise was broken or a threshold missed, void or not.
@@ -130,6 +131,7 @@ type trial struct {
 	admissions []record.Millis // in order
 	rushes     record.Series   // for each second, the most admissions in any 1 s that begins in it
 	promises   []Promise
+	flaws      map[string]int // by class; nil until one is found
 
 	saturations map[saturationQuestion]bool // nil until one is asked
 
@@ -157,7 +159,7 @@ func Judge(r *record.Record, fleet Fleet, thresholds Thresholds) *Verdict {
 		taints[i] = t.taint(&r.Viewers[i])
 	}
 	t.judgeOmitted()
-	v.Promises = t.promises
+	v.Promises, v.Flaws = t.promises, t.flaws
 	t.summarise(v, taints)
 	v.Figures = thresholds.apply(t.measure(v, taints))
 

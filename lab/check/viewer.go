@@ -13,7 +13,7 @@ const (
 	settleTime = 10 * record.Second
 	// searchTime is how long a viewer with a picture can go without asking and still be looking for an edge.
 	searchTime = 2 * record.Second
-	// maxFlaws and maxRefusals bound one viewer's record, however badly the server behaves.
+	// maxFlaws, of each kind and place, and maxRefusals bound one viewer's record, however badly the server behaves.
 	maxFlaws    = 3
 	maxRefusals = 32
 	// singleRefusals of a session are kept one by one, and later ones in runs.
@@ -212,9 +212,16 @@ func (v *Viewer) beginSearch(at record.Millis) {
 
 func (v *Viewer) flaw(f record.Flaw) {
 	v.account.FlawCount++
-	if len(v.account.Flaws) < maxFlaws {
-		v.account.Flaws = append(v.account.Flaws, f)
+	alike := 0
+	for i := range v.account.Flaws {
+		if kept := &v.account.Flaws[i]; kept.Kind == f.Kind && kept.Wire == f.Wire {
+			if alike++; alike == maxFlaws {
+				kept.More++
+				return
+			}
+		}
 	}
+	v.account.Flaws = append(v.account.Flaws, f)
 }
 
 func (v *Viewer) close(at record.Millis) {

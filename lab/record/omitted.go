@@ -6,6 +6,8 @@ import "fmt"
 type Omitted struct {
 	Viewers  int       `json:"viewers"`
 	Findings []Finding `json:"findings"` // one for each promise, in order
+	// Flaws counts theirs by Flaw.Class.
+	Flaws map[string]int `json:"flaws,omitempty"`
 }
 
 // Finding is what those viewers' accounts held for one promise.

@@ -19,7 +19,7 @@ type Viewer struct {
 	// Waited is how long it looked at the list of streams before its first request, and Looks how often.
 	Waited Millis `json:"waited,omitempty"`
 	Looks  int    `json:"looks,omitempty"`
-	// Flaws holds the first few flaws, and FlawCount counts them all.
+	// Flaws holds the first few flaws of each kind and place, and FlawCount counts them all.
 	Flaws     []Flaw `json:"flaws,omitempty"`
 	FlawCount int    `json:"flaw_count,omitempty"`
 	// NACKed counts the packets that a witness asked for again, and FirstNACK says when it began.
@@ -127,4 +127,13 @@ type Flaw struct {
 	Frame  int64    `json:"frame"`
 	Wire   bool     `json:"wire,omitempty"` // seen on the wire, not at the decoder
 	Detail string   `json:"detail"`
+	More   int      `json:"more,omitempty"` // later ones of its kind and place, which are only counted. Older records have none
+}
+
+// Class names the flaw's kind and place.
+func (f Flaw) Class() string {
+	if f.Wire {
+		return string(f.Kind) + " on the wire"
+	}
+	return string(f.Kind) + " at the decoder"
 }

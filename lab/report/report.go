@@ -136,6 +136,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	table.Flush()
 	fmt.Fprintln(w, waits(r.Waits))
+	if len(r.Flaws) > 0 {
+		fmt.Fprintf(w, "Flaws: %s\n", printable(counts(r.Flaws)))
+	}
 	for _, p := range r.Promises {
 		for _, violation := range p.Evidence[:min(quoted, len(p.Evidence))] {
 			fmt.Fprintf(w, "%v %s\n", p.ID, printable(violation.String()))
