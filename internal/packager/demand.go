@@ -3,10 +3,12 @@ package packager
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/media"
@@ -95,6 +97,11 @@ func (p *Packager) receives(id media.StreamID) (live bool) {
 		s.read(func(state *hls.Stream) { live = state.Live() })
 	}
 	return live
+}
+
+// isLive is receives, but also knows of the streams that the packager has not asked for.
+func (p *Packager) isLive(id media.StreamID) bool {
+	return p.receives(id) || slices.ContainsFunc(p.tree.Listed(), func(listing wire.Listing) bool { return listing.Stream == id })
 }
 
 // fetchCommentaries fetches those that go with a stream, in a fleet with many. It waits until the new ones can be offered.

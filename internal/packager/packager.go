@@ -123,7 +123,7 @@ func (p *Packager) Start(tree Tree) {
 		go p.recorder.DoubtUnended(ctx, hls.EndAfter, p.receives)
 	}
 	if p.config.Store != nil {
-		go p.recorder.KeepCopying(ctx, recording.Ending{MayGoOn: p.endings.mayGoOn, Announce: p.config.Announce})
+		go p.recorder.KeepCopying(ctx, recording.Ending{MayGoOn: p.endings.mayGoOn, IsLive: p.isLive, Announce: p.config.Announce})
 	}
 	if p.config.RecordFor > 0 {
 		go p.recorder.Retain(ctx, p.config.RecordFor)

@@ -53,7 +53,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
 - [A drain while the only origin is down loses the audience's totals](drain-beside-a-dead-origin-loses-totals.md)
-- [A drain called a packager empty while its spool had the only copy](drain-leaves-the-spool.md)
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
@@ -216,6 +215,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A packager without a feed ends a live event's replay](cut-off-packager-ends-a-replay.md)
 - [An origin sends a false end for another that it cannot call](cut-origin-ends-anothers-stream.md)
 - [A door never replaces a damaged certificate](damaged-certificate-is-never-replaced.md)
+- [A damaged segment in a spool replaced another packager's good one](damaged-spool-overwrites-good-media.md)
 - [ffmpeg was dark for 6 s after its NAT changed address](dark-until-next-check.md)
 - [A Go client sent every offer into a dead HTTP/2 connection](dead-http2-connection.md)
 - [A dead idle origin delayed the webhook of an end](dead-idle-origin-delayed-an-end.md)
@@ -245,6 +245,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A drain ends the sessions of stock clients that are still connecting](drain-ends-connecting-sessions.md)
 - [`drain` does not warn of the last packager](drain-ignores-packagers.md)
 - [`drain` does not warn that the other edges lack packets](drain-ignores-packets.md)
+- [A drain called a packager empty while its spool had the only copy](drain-leaves-the-spool.md)
 - [A drain left viewers of a slow, silent stream dark](drain-of-slides.md)
 - [A drain with no answer was reported as a success or a failure](drain-outcomes.md)
 - [A drain's cursor was taken for one from a lost timeline](drain-taken-for-lost-timeline.md)
@@ -372,6 +373,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A late layer held its viewers on the lowest](late-layer.md)
 - [A take's last pictures lengthen a silence that the replay has listed](late-pictures-lengthen-a-listed-silence.md)
 - [A door that woke from a pause posted an old message as the latest](late-post-became-the-latest.md)
+- [A late write shortened a journal in the bucket for good](late-put-shortens-a-journal.md)
 - [A backup never heard its viewer, and closed the session after 7 s](late-recall-takes-the-path.md)
 - [A late renewal undid a newer one](late-renewal.md)
 - [A standby that was too far behind to go on air passed for a good one](late-standby-counted-on.md)
@@ -529,6 +531,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The stock hls.js test could miss a replay's first picture](probe-misses-a-first-picture.md)
 - [A proxy's 404 costs a gateway its standby session](proxy-ends-a-waiting-standby.md)
 - [A proxy's 404 ended the Go clients and the gateway's feeds](proxy-refusal-ends-clients.md)
+- [A proxy's 404 counted as the store's word that an object is gone](proxys-404-counts-as-absence.md)
 - [A public door or packager leaves service for want of voters](public-door-leaves-for-want-of-voters.md)
 - [A public door sent its viewers to closed ones](public-door.md)
 - [The publish page said "Live" while its origin did not hear it](publish-page-unheard.md)
@@ -591,6 +594,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A backup that is copied in between two senders drops the latest take](restore-between-senders-drops-a-take.md)
 - [A backup that is copied into a live folder mixes the takes](restore-into-a-live-folder-mixes-takes.md)
 - [A backup that is copied over an ended recording hides its newer takes](restore-over-an-ended-recording.md)
+- [A restored spool overwrote the bucket's playlists with shorter ones](restored-spool-shortens-the-bucket.md)
 - [An only voter trusted its restored disk](restored-voter-admits.md)
 - [Retention gave a deleted segment's number to another layer](retention-gave-a-number-to-a-stand-in.md)
 - [Retention changes the first entry of a replay with `from=`](retention-moves-a-clips-start.md)
@@ -633,6 +637,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A slowed edge sheds twice for one overload](shed-twice.md)
 - [A break of 6 to 10 s changes a growing replay's last entry](short-break-changes-a-growing-replay.md)
 - [Some hls.js players freeze after a short break](short-break-freezes-hls-js.md)
+- [A short hole hid the rest of a longer gap](short-hole-hides-a-longer-gap.md)
 - [A layer's short pause freezes its replay](short-pause-freezes-a-replay.md)
 - [A machine that was shut down in good order left the fleet "cut in two"](shutdown-taken-for-a-split.md)
 - [A stream that had signed off paged if its origin stopped before the next scrape](sign-off-dies-with-its-origin.md)
@@ -645,6 +650,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A drain that cost nobody a picture raised the alert for slow joins](slow-first-frames-after-a-drain.md)
 - [A wait for the sender counted as a slow first frame](slow-first-frames.md)
 - [A layer of one frame a second counted as stopped](slow-layer.md)
+- [A slow listing let one packager's part pass for the whole recording](slow-listing-passes-for-the-whole.md)
 - [Removing a live stream's folder spoils what is recorded afterwards](slow-removal-spoils-the-next-recording.md)
 - [With `apart`, a standby with rare keyframes kept its primary off the last origin](slow-standby-keeps-primary-off.md)
 - [A browser's own player waited 4 s for a slow stream's index](slow-stream-held-its-index-back.md)

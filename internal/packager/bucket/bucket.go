@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"path"
@@ -33,7 +34,8 @@ var contentTypes = map[string]string{".m3u8": "application/vnd.apple.mpegurl", "
 // Bucket is the objects under one prefix. It is safe for concurrent use.
 type Bucket struct {
 	client       *minio.Client
-	name, prefix string // the latter is empty, or ends in a slash
+	once         *minio.Client // it repeats no request
+	name, prefix string        // the latter is empty, or ends in a slash
 }
 
 // Named reports whether a value of --record is meant for Open.
@@ -68,7 +70,12 @@ func Open(location string) (*Bucket, error) {
 	}
 	transport.ResponseHeaderTimeout, options.Transport = answerWithin, transport
 	client, err := minio.New(endpoint.Host, options)
-	return &Bucket{client, name, prefix}, err
+	if err != nil {
+		return nil, err
+	}
+	options.MaxRetries = 1
+	once, err := minio.New(endpoint.Host, options)
+	return &Bucket{client, once, name, prefix}, err
 }
 
 // String returns the bucket's location, which ends in a slash.
@@ -104,7 +111,12 @@ func (b *Bucket) Get(ctx context.Context, name string) ([]byte, error) {
 // Has implements recording.Store.
 func (b *Bucket) Has(ctx context.Context, name string) (bool, error) {
 	_, err := b.client.StatObject(ctx, b.name, b.prefix+name, minio.StatObjectOptions{})
-	if err = b.failure(name, err); errors.Is(err, fs.ErrNotExist) {
+	if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound { // that answer has no body, so it may be a proxy's
+		_, err = b.Get(ctx, name)
+	} else {
+		err = b.failure(name, err)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
 	return err == nil, err
@@ -115,16 +127,23 @@ func (b *Bucket) Put(ctx context.Context, name string, data []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, transferWithin)
 	defer cancel()
 	options := minio.PutObjectOptions{ContentType: contentTypes[path.Ext(name)], SendContentMd5: true, DisableMultipart: true, DisableContentSha256: true}
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+	client := b.client
+	if path.Ext(name) == ".journal" {
+		client = b.once
+	}
+	_, err := client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
 	return b.failure(name, err)
 }
 
 // failure says that an object does not exist only if the store has said just that.
+// The client makes that code up for any 404 whose body is not the store's XML, such as the page of a proxy that has lost its route.
 func (b *Bucket) failure(name string, err error) error {
 	if err == nil {
 		return nil
-	} else if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	} else if answer := minio.ToErrorResponse(err); answer.Code == minio.NoSuchKey && answer.XMLName.Local != "" {
 		err = fs.ErrNotExist
+	} else if answer.Code == minio.NoSuchKey {
+		err = errors.New("the answer is a 404 that is not the store's")
 	}
 	return fmt.Errorf("%v%s: %w", b, name, err)
 }

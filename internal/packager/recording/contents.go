@@ -130,17 +130,18 @@ func load(p place, files map[string]fs.FileInfo, copies *copies, known []stored)
 		}
 	}
 	if c.sort(); p.shelf != nil {
-		clear(c.absent) // the store has them
+		clear(c.absent) // the store has them, unless it has said otherwise
+		maps.Copy(c.absent, c.copies.lostSegments())
 		c.leaveOutDeleted(p)
 	}
 	return c, nil
 }
 
-// takeInCopies adds the journals that only the store has.
+// takeInCopies adds the journals of which the store has more than the spool.
 func (c *contents) takeInCopies(p place, named map[string]bool) error {
 	files := cmp.Or(c.copies, new(copies)).files
 	for _, name := range slices.Sorted(maps.Keys(files)) {
-		if strings.HasSuffix(name, journalSuffix) && c.files[name] == nil {
+		if strings.HasSuffix(name, journalSuffix) && (c.files[name] == nil || c.files[name].Size() < int64(len(files[name]))) {
 			if err := c.readJournal(name, files[name], named); err != nil {
 				return fmt.Errorf("%s: %w", p.path(name), err)
 			}

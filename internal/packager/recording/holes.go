@@ -128,9 +128,8 @@ func (r *Recording) holesOf(t *take) (holes []hole) {
 			}
 			if i > 0 && !s.follows(segments[i-1]) {
 				gap := s.holeAfter(segments[i-1], causeUnknown)
-				isNoted := slices.ContainsFunc(holes[:noted], func(h hole) bool { return h.Start <= gap.End && gap.Start <= h.End })
-				if !isNoted && (!s.rendition.IsVideo() || !t.hasPicturesThrough(gap)) {
-					holes = append(holes, gap)
+				if !s.rendition.IsVideo() || !t.hasPicturesThrough(gap) {
+					holes = append(holes, gap.beside(holes[:noted])...)
 				}
 			}
 		}
@@ -139,6 +138,18 @@ func (r *Recording) holesOf(t *take) (holes []hole) {
 		holes = append(holes, hole{Cause: causeOpen, Start: last.framesEnd(), Ahead: last.ahead})
 	}
 	return slices.DeleteFunc(holes, func(h hole) bool { return max(h.Start, h.End) < expired.Holes })
+}
+
+// beside returns the parts of a gap that none of some holes names.
+func (h hole) beside(holes []hole) []hole {
+	var named []stretch
+	for _, other := range holes {
+		if end := max(other.Start, other.End); other.Start <= h.End && h.Start <= end {
+			named = append(named, stretch{start: other.Start, end: end})
+		}
+	}
+	slices.SortFunc(named, func(a, b stretch) int { return cmp.Compare(a.start, b.start) })
+	return slices.DeleteFunc(h.without(named, 0), func(rest hole) bool { return len(named) > 0 && rest.End-rest.Start <= InFlight })
 }
 
 // hasPicturesThrough reports whether any layer runs on through a gap in another, which its sender may then just have stopped.

@@ -61,9 +61,6 @@ func TestASpoolIsNeededWhileItsStoreOrReceiverIsDown(t *testing.T) {
 }
 
 func TestARecordingIsAnnouncedAlthoughTheSpoolIsLostJustAfterItsEnd(t *testing.T) {
-	if testkit.ExpectFailure(t, `it is never announced`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		store, s := newMemoryStore(t, 1), new(spooler)
 		s.start(t, t.TempDir(), store)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -51,7 +52,7 @@ func (s *shelf) takeProbe() bool {
 	return due
 }
 
-// probe tells the shelf which segments have gone from the start of each rendition.
+// probe tells the shelf which segments have gone from the start of each rendition, and which it has never had.
 func (r *Recording) probe(ctx context.Context) error {
 	known, _ := r.shelf.latest()
 	before := cmp.Or(known, new(copies)).deleted
@@ -75,13 +76,45 @@ func (r *Recording) probe(ctx context.Context) error {
 	for _, s := range slices.Concat(gone[:]...) {
 		deleted[s.name] = true
 	}
+	lost, err := r.findLost(ctx, deleted)
+	if err != nil {
+		return err
+	}
 	r.shelf.mu.Lock()
 	defer r.shelf.mu.Unlock()
-	if now := r.shelf.copies; now != nil && !maps.Equal(now.deleted, deleted) {
-		r.shelf.copies = &copies{now.files, deleted}
+	if now := r.shelf.copies; now != nil && (!maps.Equal(now.deleted, deleted) || !maps.Equal(now.lost, lost)) {
+		r.shelf.copies = &copies{now.files, deleted, lost}
 	}
 	return nil
 }
+
+// findLost returns those segments of the holes for missing files that no other packager has brought, and takes them out of the deleted ones.
+func (r *Recording) findLost(ctx context.Context, deleted map[string]bool) (map[string]bool, error) {
+	var doubted []string
+	for i := range r.takes {
+		if t := &r.takes[i]; slices.ContainsFunc(t.holes, func(h hole) bool { return h.Cause == causeVanished }) {
+			for _, s := range slices.Concat(t.segments[:]...) {
+				if t.explains(s) {
+					doubted = append(doubted, s.name)
+				}
+			}
+		}
+	}
+	var mu sync.Mutex
+	lost := map[string]bool{}
+	return lost, each(ctx, doubted, func(ctx context.Context, name string) error {
+		has, err := r.has(ctx, name)
+		mu.Lock()
+		defer mu.Unlock()
+		if !has {
+			lost[name] = true
+			delete(deleted, name)
+		}
+		return err
+	})
+}
+
+func (c *copies) lostSegments() map[string]bool { return cmp.Or(c, new(copies)).lost }
 
 // countDeleted returns how many of a rendition's first segments have gone, given how many had. A listing would take a request for each thousand
 // objects. This takes one or two if none has gone, and its steps begin small, so that a lone missing file hides no others.

@@ -39,9 +39,10 @@ const (
 )
 
 var (
-	errBacklog = errors.New("too many segments are waiting for the disk")
-	errOverdue = errors.New("segments have waited for the disk for longer than --record-for")
-	errHung    = fmt.Errorf("the disk has not answered for %v", slowAfter)
+	errBacklog  = errors.New("too many segments are waiting for the disk")
+	errOverdue  = errors.New("segments have waited for the disk for longer than --record-for")
+	errVanished = errors.New(causeVanished)
+	errHung     = fmt.Errorf("the disk has not answered for %v", slowAfter)
 )
 
 // Recorder writes segments to a directory. Its methods wait for the disk only where they say so, and any goroutine may call them.
@@ -129,7 +130,10 @@ func OpenSpool(dir string, store Store, log *slog.Logger) (*Recorder, error) {
 		queues: map[media.StreamID]*queue{}, ended: map[media.StreamID]endedStream{}, readers: map[media.StreamID]sharedReader{},
 	}
 	if store != nil {
-		r.spool = &spool{store: store, leaving: make(chan struct{})}
+		r.spool = &spool{
+			store: store, leaving: make(chan struct{}), turns: make(chan struct{}, announcementsAtOnce),
+			announcing: map[media.StreamID]bool{}, unannounced: map[media.StreamID]error{},
+		}
 	}
 	first := make(chan error, 1)
 	r.writers.Go(func() {
@@ -329,7 +333,7 @@ func (r *Recorder) next(id media.StreamID, q *queue) (s *sweep, j job, more bool
 }
 
 func (r *Recorder) countFindings(id media.StreamID, f *folder) {
-	r.countLoss(&r.stats.Dropped, f.found.vanished, id, errors.New(causeVanished))
+	r.countLoss(&r.stats.Dropped, f.found.vanished, id, errVanished)
 	for _, cause := range f.found.missed {
 		r.countLoss(&r.stats.LostFrames, 1, id, errors.New(cause))
 	}

@@ -124,7 +124,7 @@ func (s *spooler) start(t *testing.T, dir string, store Store) {
 	ctx, cancel := context.WithCancel(t.Context())
 	r := testkit.Must(OpenSpool(dir, store, slog.New(slog.DiscardHandler)))
 	r.sync, s.Recorder = noSync, r
-	go r.KeepCopying(ctx, Ending{MayGoOn: func(media.StreamID, time.Time) bool { return false }, Announce: func(_ context.Context, whole Whole) error {
+	go r.KeepCopying(ctx, Ending{MayGoOn: func(media.StreamID, time.Time) bool { return false }, IsLive: func(media.StreamID) bool { return false }, Announce: func(_ context.Context, whole Whole) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.refuses {

@@ -22,14 +22,15 @@ import (
 )
 
 // With a store, a recording is the union of a folder in the spool and the same folder in the store. A journal goes
-// there only after all that it names, and a segment leaves the spool only after its journal. See journal/recordings-in-a-store.md.
+// there only after all that it names, and a segment leaves the spool only after its journal. Of a journal's copies, the
+// longest counts, wherever it is. See journal/recordings-in-a-store.md.
 
 const (
 	// transfersAtOnce is how many objects of one stream are on their way at a time.
 	transfersAtOnce = 8
 	// relistAfter is how long a replay goes by what the store was last seen to have.
 	relistAfter = 5 * time.Second
-	// relistWithin is how long it then waits for news, so that a store which hangs leaves it what the spool has.
+	// relistWithin is how long it then waits for news, so that a store which hangs leaves it what is known. A later replay gets the rest.
 	relistWithin = 2 * time.Second
 )
 
@@ -42,7 +43,7 @@ type Store interface {
 	Get(ctx context.Context, name string) ([]byte, error)
 	// Has returns false and no error only if the store says that it has no such object.
 	Has(ctx context.Context, name string) (bool, error)
-	// Put returns nil once the store has the object for good.
+	// Put returns nil once the store has the object for good. After an error, it may still get it at any time. A journal is sent in a single request.
 	Put(ctx context.Context, name string, data []byte) error
 }
 
@@ -55,13 +56,15 @@ type shelf struct {
 	mu       sync.Mutex
 	copies   *copies // nil until it has been listed
 	listedAt time.Time
-	probedAt time.Time // when it last began to look for what has been deleted
+	relisted chan struct{} // closed when the latest listing for a replay has ended
+	probedAt time.Time     // when it last began to look for what has been deleted
 }
 
-// copies are the journals that only the store has, and the initialisation sections that they name. So the folder's writer never waits for the store. They never change.
+// copies are the journals of which the store has more than the spool, and the initialisation sections that they name. So the folder's writer never waits for the store. They never change.
 type copies struct {
 	files   map[string][]byte
 	deleted map[string]bool // the segments that a lifecycle rule has taken
+	lost    map[string]bool // those that vanished from a spool before the store had them
 }
 
 func shelfOf(store Store, id media.StreamID) *shelf {
@@ -112,44 +115,94 @@ func (s *shelf) update(spool string, written bool) error {
 		_, err := s.list(context.Background(), spool)
 		return err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), relistWithin)
-	defer cancel()
-	if _, err := s.list(ctx, spool); err != nil && len(known.files) == 0 && isAbsent(spool, takesFolder) {
-		return err
+	select {
+	case <-s.relist(spool):
+	case <-time.After(relistWithin):
+	}
+	if known, now := s.latest(); now.Equal(at) && len(cmp.Or(known, new(copies)).files) == 0 && isAbsent(spool, takesFolder) {
+		return fmt.Errorf("%v%s cannot be listed", s.store, s.prefix)
 	}
 	return nil
 }
 
-// list fetches the journals that are new or have grown, unless a folder of the spool has them, and returns the sizes of all.
-func (s *shelf) list(ctx context.Context, spool string) (map[string]int64, error) {
+// relist begins a listing unless one is under way, and returns a channel that is closed at its end.
+func (s *shelf) relist(spool string) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.relisted == nil {
+		done := make(chan struct{})
+		s.relisted = done
+		go func() {
+			_, _ = s.list(context.Background(), spool) // listedAt shows whether it has succeeded
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.relisted = nil
+			close(done)
+		}()
+	}
+	return s.relisted
+}
+
+// storedJournal describes the store's copies of one journal.
+type storedJournal struct {
+	longest      string // the object's path in the folder
+	size, sealed int64  // of that, and of the longest that is sealed
+}
+
+// listJournals returns the store's journals by journalOf.
+func (s *shelf) listJournals(ctx context.Context) (map[string]storedJournal, error) {
+	listed, err := s.store.List(ctx, s.prefix+takesFolder+"/")
+	journals := map[string]storedJournal{}
+	for name, size := range listed {
+		if name = takesFolder + "/" + name; !strings.HasSuffix(name, journalSuffix) {
+			continue
+		}
+		j := journals[journalOf(name)]
+		if isSealed(name) {
+			j.sealed = max(j.sealed, size)
+		}
+		if size > j.size || size == j.size && isSealed(name) {
+			j.longest, j.size = name, size
+		}
+		journals[journalOf(name)] = j
+	}
+	return journals, err
+}
+
+// list fetches the journals of which neither it nor a folder of the spool has as much as the store, and describes all.
+func (s *shelf) list(ctx context.Context, spool string) (map[string]storedJournal, error) {
 	if err := s.listing.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
 	defer s.listing.Release(1)
-	listed, err := s.store.List(ctx, s.prefix+takesFolder+"/")
+	journals, err := s.listJournals(ctx)
+	if err != nil {
+		return nil, err
+	}
+	spooled, _, err := journalSizes(spool)
 	if err != nil {
 		return nil, err
 	}
 	known, _ := s.latest()
 	before := cmp.Or(known, new(copies)).files
-	sizes, files, inits := map[string]int64{}, map[string][]byte{}, map[string]bool{}
+	files, fetched, inits := map[string][]byte{}, map[string][]byte{}, map[string]bool{}
 	var wanted []string
-	for name, size := range listed {
-		name = takesFolder + "/" + name
-		if !strings.HasSuffix(name, journalSuffix) {
-			continue
-		}
-		if sizes[name] = size; before[name] != nil && int64(len(before[name])) >= size {
+	for name, j := range journals {
+		if before[name] != nil && int64(len(before[name])) >= j.size {
 			files[name] = before[name]
-		} else if spool == "" || isAbsent(spool, name) {
-			wanted = append(wanted, name)
+		} else if spooled[name] < j.size {
+			wanted = append(wanted, j.longest)
 		}
 	}
-	if err := s.fetch(ctx, wanted, files); err != nil {
+	if err := s.fetch(ctx, wanted, fetched); err != nil {
 		return nil, err
 	}
-	for _, name := range wanted {
-		lines, _ := parseJournal(files[name]) // whoever reads the recording is told what is wrong
+	for object, text := range fetched {
+		if listed := journals[journalOf(object)].size; int64(len(text)) < listed {
+			return nil, fmt.Errorf("%v%s%s has %d bytes, and was listed with %d", s.store, s.prefix, object, len(text), listed)
+		}
+		files[journalOf(object)] = text
+		lines, _ := parseJournal(text) // whoever reads the recording is told what is wrong
 		for _, line := range lines {
 			if line.Segment != nil && before[line.Segment.Init] == nil {
 				inits[line.Segment.Init] = true
@@ -167,9 +220,10 @@ func (s *shelf) list(ctx context.Context, spool string) (map[string]int64, error
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.listedAt = time.Now(); s.copies == nil || len(wanted) > 0 || len(files) != len(before) {
-		s.copies = &copies{files, cmp.Or(s.copies, new(copies)).deleted}
+		next := *cmp.Or(s.copies, new(copies))
+		next.files, s.copies = files, &next
 	}
-	return sizes, nil
+	return journals, nil
 }
 
 // fetch adds objects to some files. It leaves out those that have been deleted.
@@ -242,7 +296,7 @@ func (r *Recorder) storedFolders(folder string, names []string) ([]string, error
 	}
 	listed, err := r.spool.store.List(context.Background(), folder)
 	for _, name := range slices.Sorted(maps.Keys(listed)) {
-		if name, isFolder := strings.CutSuffix(name, "/"); isFolder && !slices.Contains(names, name) {
+		if name, isFolder := strings.CutSuffix(name, "/"); isFolder && name != marksFolder && !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}
