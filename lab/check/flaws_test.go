@@ -17,7 +17,7 @@ func TestEveryFlawIsCountedByItsKind(t *testing.T) {
 		g.play(high, n, n+1)
 	}
 	for range 5 {
-		g.Video(when(20), 0, footage[high][0])
+		g.Video(when(20), 0, footage[high][19])
 	}
 	g.ReusedIndex(when(20), errors.New("twice"))
 	g.play(high, 20, lastFrame)
