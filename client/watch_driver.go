@@ -103,6 +103,9 @@ func (d *watchDriver) Admitted(_ mono.Time, _ int, grant *dial.Grant) {
 	if len(grant.NotLive) > 0 && d.onRefusal != nil {
 		go d.onRefusal(&RefusedError{Reason: string(signal.NotLive), Detail: "nobody is sending " + strings.Join(grant.NotLive, ", ")})
 	}
+	if streams := grant.Answer.Undecodable; streams != "" && d.onRefusal != nil {
+		go d.onRefusal(&RefusedError{Reason: string(signal.UnsupportedCodec), Detail: "the viewer lacks the codec of " + streams})
+	}
 	if len(grant.Keyless) > 0 && d.onRefusal != nil {
 		go d.onRefusal(&RefusedError{Reason: string(signal.Unavailable), Detail: "no picture until the sender's next keyframe: " + strings.Join(grant.Keyless, ", ")})
 	}

@@ -41,6 +41,7 @@ func (v *Viewer) Live() (names []string, known bool) {
 
 // SetWishes changes what the viewer gets, with no new session. Streams that it does not name are dropped, and new ones are added.
 // Video that was paused goes on from the latest keyframe, and no picture comes twice.
+// If the edge refuses them, as for a stream whose codec the viewer lacks, it returns a [*RefusedError] and the earlier wishes hold.
 // If the edge cannot be told, it returns the error, and the viewer goes on trying. The wishes also hold after a move.
 func (v *Viewer) SetWishes(ctx context.Context, wishes ...Wish) error {
 	return v.want(ctx, func(viewer.Target) ([]Wish, error) { return wishes, nil })

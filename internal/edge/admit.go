@@ -186,6 +186,7 @@ func (e *Edge) outOfService(moved bool) error {
 }
 
 // match checks an offer against the streams that it is for, and returns those that are not live, and those that have no keyframe to start from.
+// The offer's answer is to name those whose codec it lacks, if it is granted in spite of them.
 func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLive, keyless []string, err error) {
 	if max(len(offered.Video), len(offered.Audio)) < len(request.Streams) {
 		return nil, nil, signal.Refuse(signal.BadOffer, "the offer has %d video and %d audio lines to receive %d streams", len(offered.Video), len(offered.Audio), len(request.Streams))
@@ -193,6 +194,9 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 	arrives := func(wanted signal.Subscription) bool {
 		return e.Gets(mono.Now(), media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream})
 	}
+	var undecodable []string
+	var noCodec error
+	videoless := 0
 	for i, wanted := range request.Streams {
 		id := media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream}
 		if e.Lacks(mono.Now(), id, source.StarvedAfter) {
@@ -215,11 +219,16 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 		case p.SoundOnly() && len(offered.Audio) == 0 && len(request.Streams) == 1 && !request.Moved: // a mover waits for the picture, as it would have
 			return nil, nil, signal.Refuse(signal.BadOffer, "%s is sound alone, and the offer has no audio line", wanted.Stream)
 		case p.SoundOnly() || i >= len(offered.Video):
+			videoless++
 			continue
 		}
 		decoder := sender.DecoderOf(offered, i)
 		if codecs := p.Codecs(); codecs != 0 && codecs&decoder.Codecs == 0 {
-			return nil, nil, signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have (H264 with packetization-mode=0 does not count)", wanted.Stream, codecs)
+			noCodec = signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have (H264 with packetization-mode=0 does not count)", wanted.Stream, codecs)
+			if undecodable = append(undecodable, wanted.Stream); !offered.TakesSome {
+				return nil, nil, noCodec
+			}
+			continue
 		}
 		layers := p.LayersFor(decoder)
 		if len(layers) == 0 {
@@ -231,10 +240,16 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 			e.RequestKeyframe(id, layers[0]) // the last request may only have been lost
 		}
 	}
-	if len(notLive) == len(request.Streams) {
+	// A newcomer who would see nothing may do better by HLS. A mover waits for the sender that it was watching.
+	if hopeless := len(undecodable) + videoless; noCodec != nil && (hopeless == len(request.Streams) || !request.Moved && hopeless+len(notLive) == len(request.Streams)) {
+		return nil, nil, noCodec
+	}
+	offered.NameUndecodable(undecodable)
+	others := len(request.Streams) - len(undecodable)
+	if len(notLive) == others {
 		return nil, nil, signal.Refuse(signal.NotLive, "nobody is sending %s", strings.Join(notLive, ", "))
 	}
-	if len(notLive)+len(keyless) == len(request.Streams) {
+	if len(notLive)+len(keyless) == others {
 		return nil, nil, signal.Refuse(signal.Unavailable, "%s is live, but the edge has no keyframe to start it from until the sender makes the next", strings.Join(keyless, ", "))
 	}
 	return notLive, keyless, nil

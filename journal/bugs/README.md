@@ -139,6 +139,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A replaced sender returns on its old session](a-replaced-sender-returns-on-its-old-session.md)
 - [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)
 - [A return from a replay takes a failover seat](a-return-from-a-replay-takes-a-failover-seat.md)
+- [A page that returns to a stream repeats its pictures and messages](a-return-repeats-pictures-and-messages.md)
 - [A few viewers of a full edge freeze when its backup returns](a-returning-backup-costs-a-full-edge-frames.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A slow retry displaces a newer sender](a-slow-retry-displaces-a-newer-sender.md)
@@ -148,6 +149,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A setting that was added to the watch page's fragment did nothing](added-setting-needs-a-reload.md)
 - [The admin commands fail inside a pod](admin-address-in-brackets.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
+- [One stream that a client cannot decode stops its others for good](an-undecodable-stream-stops-the-others.md)
 - [A Kubernetes update takes the standby's origin too soon](an-update-outruns-ffmpeg.md)
 - [Five answers differed from the manual](answers-differed-from-the-manual.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)

@@ -26,7 +26,7 @@ test('the offer is tuned per section, and only once', () => {
   /** @param {string} h264 @param {string} opus */
   const offer = (h264, opus) => ['v=0', 'm=video 9', 'a=rtpmap:96 VP8/90000', 'a=fmtp:96 max-fr=60', 'a=rtpmap:111 H264/90000',
     `a=fmtp:111 packetization-mode=1${h264}`, 'm=audio 9', 'a=rtpmap:111 opus/48000/2', `a=fmtp:111 minptime=10${opus}`, ''].join('\r\n');
-  const tuned = offer(';sps-pps-idr-in-keyframe=1', ';stereo=1').replace('v=0', 'v=0\r\na=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r\na=spillway-lines\r\na=spillway-smooth:AV1 0\r\na=spillway-smooth:H265 0');
+  const tuned = offer(';sps-pps-idr-in-keyframe=1', ';stereo=1').replace('v=0', 'v=0\r\na=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r\na=spillway-lines\r\na=spillway-undecodable\r\na=spillway-smooth:AV1 0\r\na=spillway-smooth:H265 0');
   assert.equal(tuneOffer(offer('', '')), tuned);
   assert.equal(tuneOffer(tuned), tuned);
 });

@@ -119,6 +119,18 @@ export function setStreams(streams) {
   player.viewer.streams = streams;
 }
 
+/**
+ * Posts a timed message, and turns to other streams the moment that it is confirmed.
+ * @param {string} token
+ * @param {string} stream
+ * @param {string} body
+ * @param {string[]} streams
+ */
+export async function postAndLeave(token, stream, body, streams) {
+  await fetch(`${server}/messages/cup/${stream}`, { method: 'POST', body, headers: { Authorization: `Bearer ${token}` } });
+  setStreams(streams);
+}
+
 /** Acts as a browser that plays HLS only by itself. The pixels of such a video can be read only with CORS. */
 export function removeMediaSource() {
   for (const name of ['MediaSource', 'ManagedMediaSource']) Reflect.deleteProperty(window, name);

@@ -29,6 +29,8 @@ type Answer struct {
 	// TellsLive says that the edge tells which streams are live. LateBase is zero unless lines may be added, and is as in sdp.LateSSRCs.
 	TellsLive bool
 	LateBase  uint32
+	// Undecodable lists the streams whose codec the offer lacks, with commas.
+	Undecodable string
 
 	backupRanks []int // for each of the Backups, its edge's place in the session's URL
 }
@@ -45,6 +47,8 @@ func ParseAnswer(text string) (*Answer, error) {
 		answer.Lines = append(answer.Lines, readLine(section))
 	}
 	answer.readTransport(description.Attributes)
+	undecodable, _ := description.First(sdp.Undecodable)
+	answer.Undecodable = strings.Clone(undecodable)
 	base, tells := description.First(sdp.Lines)
 	answer.TellsLive, answer.LateBase = tells, number[uint32](base)
 	switch {

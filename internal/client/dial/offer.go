@@ -67,9 +67,10 @@ func (l Line) Extension(uri string) uint8 {
 // Local is the caller's half of one session.
 type Local struct {
 	transport.Credentials
-	Identity *transport.Identity
-	Overlaps bool // its offer has the flags sdp.Overlap, sdp.Names, sdp.AsksAgain and sdp.Skips
-	Lines    bool // and sdp.Lines
+	Identity  *transport.Identity
+	Overlaps  bool // its offer has the flags sdp.Overlap, sdp.Names, sdp.AsksAgain and sdp.Skips
+	Lines     bool // and sdp.Lines
+	TakesSome bool // and sdp.Undecodable
 }
 
 // NewLocal draws fresh ICE credentials. An identity may serve any number of sessions.
@@ -96,6 +97,9 @@ func (l Local) Offer(lines []Line) string {
 	w.line("\r\na=msid-semantic: WMS")
 	if l.Overlaps {
 		w.line("a=" + sdp.Overlap + "\r\na=" + sdp.Names + "\r\na=" + sdp.AsksAgain + "\r\na=" + sdp.Skips)
+	}
+	if l.TakesSome {
+		w.line("a=" + sdp.Undecodable)
 	}
 	if l.Lines {
 		w.line("a=" + sdp.Lines)

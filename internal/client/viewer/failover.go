@@ -135,8 +135,13 @@ func (v *Viewer) stay() {
 // resume forgets that the viewer meant to leave its session.
 func (v *Viewer) resume() {
 	v.latest, v.wait, v.barred = v.current, wait{}, nil
-	for i := range v.current.tracks {
-		v.current.tracks[i].told = nil
+	v.current.forgetNext()
+}
+
+// forgetNext has the session play on past where the next was told to begin, since there will be no such session.
+func (s *session) forgetNext() {
+	for i := range s.tracks {
+		s.tracks[i].told = nil
 	}
 }
 

@@ -50,6 +50,11 @@ type lines struct {
 	drops   bool // it has been told to drop a stream
 	retryAt mono.Time
 	pause   time.Duration
+
+	taken   Target // the latest wishes that the edge is known to have taken
+	granted int    // how many lines it had then
+	adding  bool   // a choice with more lines is under way, and the next depends on how that fares
+	doubted bool   // one may have been taken, although its answer was lost
 }
 
 // Target returns what the viewer watches now.
@@ -57,6 +62,7 @@ func (v *Viewer) Target() Target { return v.config.Target }
 
 // Want replaces the viewer's wishes. Streams that they do not name are dropped, and new ones get the next places.
 // They hold for all later sessions, and the present one is told until it knows. Unless done is nil, it hears how the first try has fared.
+// If that is a lasting refusal, the wishes that the edge has hold again.
 func (v *Viewer) Want(now mono.Time, wishes []Wish, done func(error)) error {
 	was := v.config.Target
 	target, err := was.With(wishes)
@@ -79,7 +85,7 @@ func (v *Viewer) Want(now mono.Time, wishes []Wish, done func(error)) error {
 			t.progressed, t.backlog = now, backlog{} // the pause is no stall
 		}
 	}
-	v.config.Target = target
+	v.config.Target, v.barred = target, nil // an offer with other wishes may be granted
 	v.wishing.revision++
 	if done != nil && v.current == nil {
 		done(nil)
@@ -121,7 +127,7 @@ func (v *Viewer) offeredLines() (offered []dial.Line, l lines) {
 			}
 		}
 	}
-	l.offered, l.told = len(l.streams), v.wishing.revision
+	l.offered, l.granted, l.taken, l.told = len(l.streams), len(l.streams), target, v.wishing.revision
 	return offered, l
 }
 
@@ -142,7 +148,7 @@ func (t *receiveTrack) wanted() bool {
 func (s *session) tell(now mono.Time) mono.Time {
 	v, l := s.viewer, &s.lines
 	switch {
-	case l.told == v.wishing.revision:
+	case l.told == v.wishing.revision, l.adding:
 		return mono.Never
 	case now < l.retryAt:
 		return l.retryAt
@@ -152,25 +158,54 @@ func (s *session) tell(now mono.Time) mono.Time {
 			s.handOverAt = min(s.handOverAt, now) // the next offer names the stream
 		}
 	}
-	revision := v.wishing.revision
+	revision, target := v.wishing.revision, v.config.Target
 	l.told = revision
+	if !slices.ContainsFunc(l.streams, func(stream int) bool { return !target.wanted[stream].dropped }) {
+		v.wishing.settle(revision, nil) // an edge takes no choice without a stream, and the next offer has them
+		return mono.Never
+	}
 	l.serial++
+	count := len(l.streams)
+	adds := count > l.granted
+	l.adding = adds
 	v.driver.Patch(now, s.location, v.doors, s.choice(), func(now mono.Time, whole bool, err error) {
+		l.adding = l.adding && !adds
 		refusal, refused := errors.AsType[*dial.RefusedError](err)
 		switch {
 		case err != nil && (!refused || refusal.Temporary() || refusal.Reason == string(signal.NoSession)):
-			if l.told == revision {
+			if l.doubted = l.doubted || adds; l.told == revision {
 				l.pause = min(max(2*l.pause, firstChoicePause), longestChoicePause)
 				l.told, l.retryAt = revision-1, now.Add(l.pause+time.Duration(v.random.Int64N(int64(l.pause))))
 			}
+		case err != nil:
+			s.takeBack(now, revision, adds)
 		case !whole && (l.drops || len(l.streams) > l.offered):
 			s.handOverAt = min(s.handOverAt, now)
 		default:
-			l.pause = 0
+			l.pause, l.taken, l.granted, l.doubted = 0, target, max(l.granted, count), l.doubted && !adds
 		}
 		v.wishing.settle(revision, err)
 	})
 	return mono.Never
+}
+
+// takeBack undoes a choice that the edge has refused, and of which it has therefore taken nothing.
+func (s *session) takeBack(now mono.Time, revision uint32, adds bool) {
+	v, l := s.viewer, &s.lines
+	if adds {
+		for i := range s.tracks {
+			if t := &s.tracks[i]; slices.Contains(l.streams[l.granted:], t.stream) {
+				t.formats, t.source = nil, dial.Source{}
+			}
+		}
+		l.streams = l.streams[:l.granted]
+	}
+	if l.doubted || v.config.Follow { // a new session has lines that are known, and for whichever streams can be played
+		s.handOverAt = min(s.handOverAt, now)
+	}
+	if revision == v.wishing.revision && !v.config.Follow && !slices.Equal(l.taken.Wishes(), v.config.Target.Wishes()) {
+		_ = v.Want(now, l.taken.Wishes(), nil) // they have passed its checks before
+	}
 }
 
 // addLine prepares the session's next line for a stream, and reports false if it can have no more.

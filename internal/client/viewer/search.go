@@ -65,6 +65,8 @@ func (v *Viewer) post(now mono.Time, offer retry.Offer, parameter string, done f
 	mediaLines, lines := v.offeredLines()
 	asked := offered{offer, dial.NewLocal(v.config.Identity), v.sightings(now), lines}
 	asked.local.Overlaps, asked.local.Lines = true, v.config.Lines || v.config.Follow
+	// The first offer is refused whole, so that a program hears at once what it lacks. No later one may cost it what it was playing.
+	asked.local.TakesSome = len(lines.streams) > 1 && (v.admitted > 0 || v.config.Follow)
 	url := v.config.Target.url(offer.Door, v.ticket(), v.resumeAfter(now), asked.named...)
 	if parameter != "" {
 		path, query, _ := strings.Cut(url, "?")

@@ -232,6 +232,7 @@ func (v *Viewer) setback(now mono.Time, err error, exhausted bool) {
 	case lasting && v.current != nil && refusal.Reason != string(signal.Revoked):
 		v.policy.End()
 		v.barred = err
+		v.current.forgetNext()
 	case lasting:
 		v.end(now, err)
 	case exhausted && !v.config.Patient:

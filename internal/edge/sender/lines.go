@@ -24,7 +24,8 @@ const repairedFor = 2 * time.Second
 
 // lines is what a session needs to add a line.
 type lines struct {
-	offered   int // how many streams its offer named
+	offered   int  // how many streams its offer named
+	takesSome bool // as in offer.Viewer
 	broadcast string
 	offer     *offer.Viewer                // what lines are made from; nil unless it may add any
 	terms     atomic.Pointer[signal.Terms] // nil unless its token has any
@@ -214,6 +215,20 @@ func (s *stream) top(layers []*cache.Track) int {
 		return min(top, enough)
 	}
 	return top
+}
+
+// endsForCodec reports whether the session is to end because a stream has turned to a codec that its viewer lacks.
+// One that takes some streams without the others goes on while any may have video. In any other, only the offer's own lines count.
+func (tx *Sender) endsForCodec() bool {
+	lacks, mayShow := false, false
+	for i := range tx.streams {
+		if s := &tx.streams[i]; !s.listening && s.frames.LacksCodec() {
+			lacks = lacks || !s.late || tx.lines.takesSome
+		} else if p := s.frames.Publication(); !s.listening && !s.dropped && (p == nil || !p.SoundOnly()) {
+			mayShow = true
+		}
+	}
+	return lacks && (!tx.lines.takesSome || !mayShow)
 }
 
 // Lines returns how many the session has.

@@ -83,13 +83,13 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	}
 	tx.repairs.unheard = limits.Unheard
 	lowered = max(lowered, tx.receiver.member.Lowered())
+	planned.LacksCodec = tx.endsForCodec()
 	yields := now.Sub(tx.arrival.Since) < yieldFor && tx.shared.JoinsWait(now)
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		s.quiesce(now)
 		s.frames.ReviewLadder(now)
 		layers := s.choices(m.layers[i][:0], now, lowered)
-		planned.LacksCodec = planned.LacksCodec || !s.listening && !s.late && s.frames.LacksCodec()
 		if yields && len(layers) > 0 {
 			layers = layers[:max(cache.RankIn(layers, s.frames.Layer()), 0)+1]
 		}

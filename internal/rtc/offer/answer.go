@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/rtc/sdp"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -15,6 +16,8 @@ type outline struct {
 	slots   []slot
 	bundled bool
 	lines   string // the answer's attribute sdp.Lines, if it has one
+
+	undecodable string // the value of its attribute sdp.Undecodable
 }
 
 // slot is one m= line of the answer.
@@ -79,6 +82,9 @@ func (o *outline) answer(local transport.Local, describe func(*writer, slot)) st
 		w.line("")
 	}
 	w.line("a=msid-semantic: WMS *")
+	if o.undecodable != "" {
+		w.line("a=%s:%s", sdp.Undecodable, o.undecodable)
+	}
 	if o.lines != "" {
 		w.line("a=%s", o.lines)
 	}

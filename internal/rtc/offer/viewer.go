@@ -27,6 +27,8 @@ type Viewer struct {
 	WantsNames bool
 	// Skips is set if it has the flag sdp.Skips.
 	Skips bool
+	// TakesSome is set if it has the flag sdp.Undecodable.
+	TakesSome bool
 
 	outline outline
 }
@@ -86,7 +88,7 @@ func ParseViewer(text string) (*Viewer, error) {
 		return nil, err
 	}
 	v := &Viewer{Firefox: strings.HasPrefix(d.origin, "mozilla"), Overlaps: d.session.Has(sdp.Overlap), WantsNames: d.session.Has(sdp.Names)}
-	v.Libdatachannel, v.Skips = strings.HasPrefix(d.origin, "rtc "), d.session.Has(sdp.Skips)
+	v.Libdatachannel, v.Skips, v.TakesSome = strings.HasPrefix(d.origin, "rtc "), d.session.Has(sdp.Skips), d.session.Has(sdp.Undecodable)
 	slots := make([]slot, len(d.sections))
 	for i, s := range d.sections {
 		formats := playable(s.formats)
@@ -159,6 +161,11 @@ func (v *Viewer) GrantLines(base uint32) {
 	if v.outline.lines = sdp.Lines; base != 0 {
 		v.outline.lines += ":" + strconv.FormatUint(uint64(base), 10)
 	}
+}
+
+// NameUndecodable has the answer say that the viewer lacks the codec of some streams.
+func (v *Viewer) NameUndecodable(streams []string) {
+	v.outline.undecodable = strings.Join(streams, ",")
 }
 
 // Answer returns the answer that sends the given sources on v.Video and v.Audio,

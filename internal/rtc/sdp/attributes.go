@@ -42,6 +42,10 @@ const Smooth = "spillway-smooth"
 // does the former. If it allows the latter too, its value is the base for LateSSRCs.
 const Lines = "spillway-lines"
 
+// Undecodable is the flag by which it says that it wants its other streams even if it lacks the codec of some.
+// In the answer, the attribute lists those that it lacks the codec of, with commas.
+const Undecodable = "spillway-undecodable"
+
 // SSRCs are those of one stream's lines.
 type SSRCs struct{ Video, RTX, Audio uint32 }
 

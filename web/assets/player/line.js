@@ -1,3 +1,4 @@
+import { Refusal } from '../common/refusal.js';
 import { pickCodecs } from '../common/sdp.js';
 import { later, outlivesDrain } from './cursor.js';
 import { SEIQueue } from './sei-queue.js';
@@ -36,6 +37,8 @@ export class Line {
   notLive = false;
   /** Whether it said that the stream is live, but can start only at its next keyframe. */
   keyless = false;
+  /** Whether it said that the browser lacks the stream's codec. */
+  undecodable = false;
   closed = false;
   video;
   audio;
@@ -98,6 +101,11 @@ export class Line {
     return cursor === undefined ? [] : this.#sei.take(cursor);
   }
 
+  /** Why it brings no picture, if its edge has said that it cannot. */
+  get refusal() {
+    return this.undecodable && this.cursor === undefined ? new Refusal('unsupported-codec', `the browser lacks the codec of ${this.name}`) : undefined;
+  }
+
   /** Whether any sound has come out of this line. */
   get sounding() {
     return this.audio.getSynchronizationSources().length > 0;
@@ -116,6 +124,12 @@ export class Line {
     this.speaker.srcObject = null;
     this.speaker.remove();
     this.speaker = undefined;
+  }
+
+  /** Drops what it brings while its stream is not watched. */
+  idle() {
+    this.#sei.clear();
+    this.silence();
   }
 
   close() {

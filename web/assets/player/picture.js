@@ -60,11 +60,11 @@ export class Picture {
 
   /**
    * @param {string} name
-   * @param {EventTarget} [events] hears of its timed data
+   * @param {TimedData} [timedData] which outlasts it, if its stream may be watched again
    */
-  constructor(name, events) {
+  constructor(name, timedData = new TimedData(name)) {
     this.name = name;
-    this.timedData = new TimedData(name, events);
+    this.timedData = timedData;
     this.video.muted = true; // which lets it start without a click
     this.video.dataset.stream = name;
     // A hidden tab gets no frame callbacks, and cannot flash.

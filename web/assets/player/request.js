@@ -1,7 +1,7 @@
 import { addFormatParameter } from '../common/sdp.js';
 import { stateSmooth } from './smooth.js';
 
-const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r\na=spillway-lines\r\n';
+const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r\na=spillway-lines\r\na=spillway-undecodable\r\n';
 
 /**
  * The last frame that was played of one track: its publication's name, its RTP timestamp, and when, in ms.
@@ -75,7 +75,7 @@ export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, s
  * Sets two switches that browsers read only from their own offer. Without the first, Chromium decodes
  * a keyframe whose parameter sets are still being repaired, and shows damage until the next one.
  * Without the second it mixes the sound down to mono. It also asks a draining edge to keep the sound going until we have moved,
- * asks for the names of publications and of the live streams, and says that we ask again if the session is ended, and which sizes we decode smoothly.
+ * asks for the names of publications and of the live streams, and says that we ask again if the session is ended, that we want the streams that we can decode even without the others, and which sizes we decode smoothly.
  * @param {string} sdp
  */
 export function tuneOffer(sdp) {

@@ -23,6 +23,11 @@ export class SEIQueue {
     this.#waiting.splice(this.#waiting.findLastIndex(({ timestamp }) => !isBefore(frame.timestamp, timestamp)) + 1, 0, frame);
   }
 
+  /** Drops what is waiting. */
+  clear() {
+    this.#waiting = [];
+  }
+
   /**
    * Returns, once and in order, the SEI of the frames up to a cursor.
    * @param {number} cursor

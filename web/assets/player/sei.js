@@ -1,7 +1,7 @@
 // The worker is made from the source of the first three functions, since a page cannot load one from another origin. So they use nothing else.
 
 /** @typedef {{type: number, payload: Uint8Array}} SEI */
-/** One frame's messages, with its RTP timestamp, and whether it was its receiver's first. @typedef {{timestamp: number, messages: SEI[], first: boolean}} FrameSEI */
+/** One frame's messages, with its RTP timestamp, and whether it is a keyframe. @typedef {{timestamp: number, messages: SEI[], key: boolean}} FrameSEI */
 
 /**
  * Returns the SEI messages of an H.264 or H.265 access unit, and none of any other frame.
@@ -59,13 +59,12 @@ export function readMetadata(frame) {
  */
 function work(readAnnexB, readAV1) {
   addEventListener('rtctransform', (/** @type {any} */ { transformer: { readable, writable, options } }) => {
-    let first = true;
     readable.pipeThrough(new TransformStream({
       transform(frame, output) {
         const [{ mimeType }, data] = [frame.getMetadata(), new Uint8Array(frame.data)];
         const messages = mimeType === 'video/AV1' ? readAV1(data) : readAnnexB(data, mimeType === 'video/H265');
-        if (messages.length > 0) options.port.postMessage({ timestamp: frame.getMetadata().rtpTimestamp ?? frame.timestamp, messages, first });
-        first = false;
+        const key = frame.type === 'key';
+        if (key || messages.length > 0) options.port.postMessage({ timestamp: frame.getMetadata().rtpTimestamp ?? frame.timestamp, messages, key });
         output.enqueue(frame);
       },
     })).pipeTo(writable).catch(() => {}); // as when the peer is closed

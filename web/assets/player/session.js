@@ -103,8 +103,10 @@ export class Session {
     this.edge = this.#firstEdge = headers.get('Spillway-Edge') ?? '';
     this.ticket = headers.get('Spillway-Ticket') ?? undefined;
     const [notLive, keyless] = ['Spillway-Not-Live', 'Spillway-Keyless'].map((name) => headers.get(name)?.split(/\s*,\s*/) ?? []);
+    const undecodable = body.match(/^a=spillway-undecodable:(\S+)/m)?.[1].split(',') ?? [];
     for (const line of this.lines) {
-      line.notLive = notLive.includes(line.name);
+      line.undecodable = undecodable.includes(line.name);
+      line.notLive = line.undecodable || notLive.includes(line.name);
       line.keyless = keyless.includes(line.name);
     }
   }

@@ -1,11 +1,10 @@
 import { onGesture } from './gestures.js';
 import { Picture } from './picture.js';
+import { TimedData } from './timed-data.js';
 
+/** @import { Sighting } from './request.js' */
 /** @import { Session } from './session.js' */
 /** @import { Sound } from './sound.js' */
-
-// No group that an edge has cached is older than this.
-const CACHED_MS = 15_000;
 
 /**
  * Feeds the pictures and the sound from the newest session. An older session stays open, and on the
@@ -18,7 +17,10 @@ export class Stage {
   newest;
   /** @type {Session[]} */
   #older = [];
-  /** The last frames of streams that have been dropped, and when. @type {Map<string, {cursor?: number, at: number}>} */
+  /**
+   * What has been shown of streams that have been dropped. It is kept for good, since an edge may keep a group for hours.
+   * @type {Map<string, {after?: number, seen?: Sighting, timedData: TimedData}>}
+   */
   #dropped = new Map();
   #sound;
   #events;
@@ -63,18 +65,20 @@ export class Stage {
     for (const picture of this.pictures.values()) {
       if (names.includes(picture.name)) continue;
       picture.hold();
-      this.#dropped.set(picture.name, { cursor: this.resumePoint(picture), at: performance.now() });
+      picture.timedData.leave();
+      this.#dropped.set(picture.name, { ...this.resumePoint(picture), timedData: picture.timedData });
     }
-    this.pictures = new Map(names.map((name) => [name, this.pictures.get(name) ?? new Picture(name, this.#events)]));
+    const create = (/** @type {string} */ name) => new Picture(name, this.#dropped.get(name)?.timedData ?? new TimedData(name, this.#events));
+    this.pictures = new Map(names.map((name) => [name, this.pictures.get(name) ?? create(name)]));
   }
 
   /**
-   * Returns the cursor after which a new line should start, also for a stream that was dropped a moment ago.
+   * Returns the cursor after which a new line should start, and the last frame shown, also for a stream that was dropped meanwhile.
    * @param {Picture} picture
    */
-  resumePoint({ name, resumePoint }) {
+  resumePoint({ name, resumePoint, seen }) {
     const dropped = this.#dropped.get(name);
-    return resumePoint ?? (dropped && performance.now() - dropped.at < CACHED_MS ? dropped.cursor : undefined);
+    return resumePoint === undefined ? { after: dropped?.after, seen: dropped?.seen } : { after: resumePoint, seen };
   }
 
   /**
@@ -123,7 +127,7 @@ export class Stage {
   /** @param {number} now ms */
   #follow(now) {
     for (const picture of this.pictures.values()) picture.follow(now, this.newest?.line(picture.name), this.connected);
-    for (const line of this.#sessions.flatMap((session) => session.lines)) if (!this.pictures.has(line.name)) line.silence();
+    for (const line of this.#sessions.flatMap((session) => session.lines)) if (!this.pictures.has(line.name)) line.idle();
     const unheard = this.newest?.lines.filter((line) => this.pictures.has(line.name) && !line.closed && !line.speaker) ?? [];
     if (unheard.length > 0) this.#sound.add(unheard);
     this.#sound.resume();

@@ -42,6 +42,6 @@ export class Tile {
     setText(this.#message, (messages && data?.message) || '');
     setText(this.#caption, (captions !== 'off' && data?.captions.texts.get(captions)) || '');
     setText(this.#key, String(number));
-    setText(this.#note, describePicture(state, this.#picture.line ? undefined : refusal, this.#picture.line?.keyless));
+    setText(this.#note, describePicture(state, this.#picture.line ? this.#picture.line.refusal : refusal, this.#picture.line?.keyless));
   }
 }

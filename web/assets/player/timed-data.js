@@ -18,6 +18,8 @@ export class TimedData {
   message = '';
   captions = new Captions((channel, text) => this.#fire('caption', { channel, text }));
   #serial = 0;
+  /** Whether the viewer has yet to be shown a keyframe or any data, since it came to the stream. */
+  #joining = true;
   /** The last messages that had keys. @type {{serial: number, text: string, key: string}[]} */
   #keyed = [];
   #stream;
@@ -33,9 +35,11 @@ export class TimedData {
   }
 
   /** @param {FrameSEI} frame one that has just been shown */
-  show({ timestamp, messages, first }) {
+  show({ timestamp, messages, key }) {
     // A keyframe may repeat more than the latest, for those who were watching before it.
-    if (first && this.#serial === 0) this.#serial = Math.max(1, ...messages.map((sei) => readMessage(sei)?.serial || 0)) - 1;
+    const joins = key && this.#joining;
+    if (joins) this.#serial = Math.max(this.#serial, ...messages.map((sei) => (readMessage(sei)?.serial || 0) - 1));
+    this.#joining = false;
     for (const [index, sei] of messages.entries()) {
       this.captions.add(sei);
       const ours = readMessage(sei);
@@ -43,8 +47,14 @@ export class TimedData {
       else if (ours && this.#isNew(ours, readUserData(messages[index + 1], KEY_UUID))) {
         this.message = ours.text;
         this.#fire('message', { timestamp, text: ours.text });
-      }
+      } else if (joins && ours?.serial === this.#serial) this.message = ours.text; // it is still the latest, after a return
     }
+  }
+
+  /** Notes that the stream is no longer watched. On a return, only the latest message is fired, and not if it has been already. */
+  leave() {
+    [this.#joining, this.message] = [true, ''];
+    this.captions.reset();
   }
 
   /**

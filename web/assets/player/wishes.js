@@ -38,14 +38,14 @@ export class Wishes {
     const { main, quality, languages, session } = this.#viewer;
     const { timedData, adaptive = true } = this.#options;
     return [...this.#stage.pictures.values()].map((picture) => {
-      const { name, seen, voice, line } = picture;
+      const { name, voice, line } = picture;
       const commentary = !this.#lineup.shown.includes(name);
       const shown = adaptive && !commentary ? picture.exposure.read(now) : { seen: true, height: 0 };
       const probes = session?.connection.alive && !session.readable && now - (session.line(name)?.askedAt ?? now) > SILENT_MS;
       const paused = !shown.seen && !timedData && picture.pausable && !probes;
       return {
         name, commentary, timedData, paused, muted: languages.mutes(name), layer: name === main && (shown.seen || !probes) ? LAYERS[quality] : 0, height: name === main ? shown.height : 0,
-        after: this.#stage.resumePoint(picture), seen, playing: !!line && this.#stage.connected && !(paused && session?.pauses), heard: voice.heard, askedAt: now,
+        ...this.#stage.resumePoint(picture), playing: !!line && picture.cursor !== undefined && this.#stage.connected && !(paused && session?.pauses), heard: voice.heard, askedAt: now,
       };
     });
   }
