@@ -13,6 +13,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -55,11 +56,11 @@ type Config struct {
 	Exchanged func(bytes int)
 }
 
-// Endpoint makes and takes calls. Register its methods before any is called.
+// Endpoint makes and takes calls. A method may be registered while others are being called.
 type Endpoint struct {
 	config   Config
-	versions string         // for protocolHeader
-	handlers map[string]any // by method name, for calls to this node itself
+	versions string   // for protocolHeader
+	handlers sync.Map // by method name, for calls to this node itself
 	mux      *http.ServeMux
 	server   *http.Server
 	keyed    atomic.Pointer[keyed]
@@ -80,7 +81,7 @@ func New(config Config) (*Endpoint, error) {
 	if config.Protocol == nil {
 		config.Protocol = protocol.NewAgreement(protocol.ThisRelease())
 	}
-	e := &Endpoint{config: config, versions: config.Protocol.Stamp().Sender.String(), handlers: map[string]any{}, mux: http.NewServeMux()}
+	e := &Endpoint{config: config, versions: config.Protocol.Stamp().Sender.String(), mux: http.NewServeMux()}
 	e.server = &http.Server{
 		Handler:           http.HandlerFunc(e.admit),
 		ReadHeaderTimeout: 2 * connectWithin,

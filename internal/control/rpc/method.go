@@ -49,7 +49,7 @@ func (m Method[Request, Reply]) path(node string) string { return "/" + node + "
 
 // Handle makes the endpoint answer the method.
 func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Reply]) {
-	e.handlers[string(m)] = handler
+	e.handlers.Store(string(m), handler)
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		e.config.Exchanged(int(r.ContentLength))
 		stack.Reserve()
@@ -76,7 +76,8 @@ func (m Method[Request, Reply]) Handle(e *Endpoint, handler Handler[Request, Rep
 // Call runs the method on the named node, in process if that is this one. The
 // error is a *signal.Refusal if the node answered, and any other if it did not.
 func (m Method[Request, Reply]) Call(ctx context.Context, e *Endpoint, node string, request Request) (Reply, error) {
-	if handler, ok := e.handlers[string(m)].(Handler[Request, Reply]); ok && node == e.config.Name {
+	own, _ := e.handlers.Load(string(m))
+	if handler, ok := own.(Handler[Request, Reply]); ok && node == e.config.Name {
 		return handler.answer(ownContext(ctx), request).open()
 	}
 	var answer envelope[Reply]
