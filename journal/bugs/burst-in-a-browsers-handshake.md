@@ -14,6 +14,9 @@ Found by: the lab's scenarios under `faults/`
 **Fix.** `transport/prompt.go`. A viewer that has owed a flight for 0.4 s, and sent no check, gets one from the edge every 40 ms, 20 at most. Every ICE agent answers those, and an answer brings our flight again.
 None of the 2,000 then moved, and the longest wait for a picture fell from 2.45 to 1.3 s. Chromium and Firefox kept their session through bursts of 8 and 16 each way.
 
+Our own clients are checked from 0.2 s. At 0.4 s the checks came just after a browser's third try, so a burst of three cost it 0.6 s more. `mobile-links` then started late in 3 of 200 seeds, and now does in 3 of 600.
+Those that are left have round trips of about 0.24 s and lose two or three flights, or meet a burst of over ten.
+
 **Failed, and not taken.** The checks first went only where media would. A Chromium with two addresses answered none, as it heard us only on the other. They now go to each checked path in turn.
 A longer wait in the player would break P4 when an edge is cut off in the handshake.
 

@@ -12,6 +12,8 @@ const (
 	// A viewer that has owed its next flight for promptAfter, and sent no check either, gets ours every promptGap.
 	// The last leaves before a browser's own next check, by which the player judges the edge.
 	promptAfter, promptGap, mostPrompts = 400 * time.Millisecond, 40 * time.Millisecond, 20
+	// Our own clients give up a handshake long before others do, so theirs is hurried sooner. Libnice would start over at each check.
+	promptOwnAfter = promptAfter / 2
 	// A shard sends one in promptShare at most, and promptBurst at once. If many viewers are silent, the trouble is its own path.
 	promptShare, promptBurst = 10 * time.Millisecond, 8
 )
@@ -22,13 +24,18 @@ const (
 // send more. But it answers every check of ours. An answer with no flight before it also shows that ours may have been lost.
 type prompter struct {
 	id       [stun.TransactionIDSize]byte
+	after    time.Duration
 	timer    *time.Timer
 	tries    int
 	answered mono.Time
 }
 
 func (c *Conn) startPrompting() {
-	c.prompter = &prompter{timer: time.AfterFunc(promptAfter, func() { c.session.Do(c.prompt) })}
+	after := promptAfter
+	if c.session.remote.HeedsGoodbye {
+		after = promptOwnAfter
+	}
+	c.prompter = &prompter{after: after, timer: time.AfterFunc(after, func() { c.session.Do(c.prompt) })}
 }
 
 func (c *Conn) stopPrompting() {
@@ -44,7 +51,7 @@ func (c *Conn) prompt(now mono.Time) {
 	if p == nil || p.tries == mostPrompts {
 		return
 	}
-	if due := max(c.dtls.owedSince(now), c.heard, p.answered).Add(promptAfter); now < due {
+	if due := max(c.dtls.owedSince(now), c.heard, p.answered).Add(p.after); now < due {
 		p.timer.Reset(due.Sub(now))
 		return
 	}
@@ -62,7 +69,7 @@ func (c *Conn) prompt(now mono.Time) {
 // promptAnswered takes an answer. Those to the same check's other copies then count for nothing.
 func (c *Conn) promptAnswered(now mono.Time) {
 	c.prompter.id, c.prompter.answered = stun.NewTransactionID(), now
-	if now.Sub(c.dtls.owedSince(now)) >= promptAfter {
+	if now.Sub(c.dtls.owedSince(now)) >= c.prompter.after {
 		c.dtls.Repeat()
 	}
 }

@@ -61,6 +61,7 @@ type shard struct {
 	readBy       mono.Time // when it means to read again at the latest
 	staleUntil   mono.Time // zero unless it is reading what came during a pause
 	promptedTill mono.Time // see mayPrompt
+	heartbeatsAt mono.Time // see offerHeartbeats
 
 	arrivals          []arrival // scratch, like the three below
 	header            rtp.Header
@@ -96,6 +97,7 @@ func (s *shard) run() {
 		s.throttle.ticking = true
 		s.tick(start)
 		s.throttle.ticking = false
+		s.offerHeartbeats(start)
 		s.flush()
 		s.renewSlice()
 		now := mono.Now()

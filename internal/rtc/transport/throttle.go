@@ -16,7 +16,7 @@ const (
 	backlogBurst = 12 * time.Millisecond
 	// repairLead is how far repairs, which leave at once, may run ahead of the path.
 	repairLead = 25 * time.Millisecond
-	// While ticks are overdue, they have half of the packets at least, give or take creditLimit, or what passes in creditSpan on a small path.
+	// While ticks are overdue, they have half of the path's time at least, give or take that of creditLimit packets, or creditSpan on a small path.
 	creditLimit, creditSpan = 1024, 50 * time.Millisecond
 	// Other traffic books the path for longestYield ahead at most. What its queue has not taken by then, it has dropped.
 	longestYield = 200 * time.Millisecond
@@ -55,9 +55,13 @@ func (b *bucket) within(d time.Duration) float64 {
 	return float64(d) / math.Float64frombits(b.each.Load())
 }
 
+func (b *bucket) takes(units int64) time.Duration {
+	return time.Duration(float64(units) * math.Float64frombits(b.each.Load()))
+}
+
 // charge books some units, and returns when the path is free again.
 func (b *bucket) charge(now mono.Time, units int64, burst time.Duration) mono.Time {
-	takes := time.Duration(float64(units) * math.Float64frombits(b.each.Load()))
+	takes := b.takes(units)
 	for {
 		was := b.freeAt.Load()
 		freeAt := max(mono.Time(was), now.Add(-burst)).Add(takes)
@@ -78,11 +82,11 @@ type throttle struct {
 	Traffic
 	charged Traffic
 	freeAt  mono.Time
-	ticking bool      // what is sent now is sent by a tick
-	credit  int       // the packets that they have sent beyond all others
-	behind  bool      // the last pass left ticks overdue
-	shutAt  mono.Time // when a tick last had to wait for the path
-	turnAt  mono.Time // when to look again whether other shards have older ticks
+	ticking bool          // what is sent now is sent by a tick
+	credit  time.Duration // of the path, that they have had beyond all other traffic
+	behind  bool          // the last pass left ticks overdue
+	shutAt  mono.Time     // when a tick last had to wait for the path
+	turnAt  mono.Time     // when to look again whether other shards have older ticks
 }
 
 // MakeWay counts bytes that the node has sent or received by TCP against the limit, as a packet sent for each segment or its
@@ -142,14 +146,20 @@ func (t *throttle) countReceived() {
 
 func (t *throttle) count(packets, bytes int) {
 	t.Bytes, t.Packets = t.Bytes+int64(bytes), t.Packets+int64(packets)
-	switch {
+	takes, most := t.takes(packets, bytes), t.takes(creditLimit, creditLimit*LeastCharge)
+	switch t.credit = min(t.credit, most, creditSpan); {
 	case t.ticking:
-		t.credit = min(t.credit+packets, int(min(creditLimit, t.packets.within(creditSpan), t.bytes.within(creditSpan)/LeastCharge)))
+		t.credit += takes
 	case t.credit > 0 || !t.behind:
-		t.credit = max(t.credit-packets, -creditLimit)
+		t.credit = max(t.credit-takes, -most)
 	default: // ticks do not wait for this, or more peers would hear nothing, and send more checks and requests
 		t.charged.Bytes, t.charged.Packets = t.charged.Bytes+int64(bytes), t.charged.Packets+int64(packets)
 	}
+}
+
+// takes returns for how long some traffic takes the path. It is zero if there is no limit.
+func (t *throttle) takes(packets, bytes int) time.Duration {
+	return max(t.packets.takes(int64(packets)), t.bytes.takes(int64(bytes)))
 }
 
 // mayRepair reports whether the path has room for a repair.
