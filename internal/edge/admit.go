@@ -169,6 +169,15 @@ func (e *Edge) shortWith(seated overload.Audience, claims int, moved bool, price
 	return nil
 }
 
+// roomForLine returns why a seated viewer cannot add a line of some price. It needs no seat, but what a newcomer would need of the rest.
+func (e *Edge) roomForLine(price overload.Rate) error {
+	seated := e.roster.seated()
+	if room := e.control.decided().Newcomers.For(seated, price); seated.Viewers >= room.Viewers {
+		return shortages[room.Limit]
+	}
+	return nil
+}
+
 // closedTo returns why the edge takes no viewer of some price now, whatever its seats.
 func (e *Edge) closedTo(moved bool, price overload.Rate) error {
 	return cmp.Or(e.outOfService(moved), e.shortWith(e.roster.seated(), 0, moved, price))

@@ -78,7 +78,17 @@ func (l *ledger) book(v *viewer) error {
 func (l *ledger) bookExtra(extra overload.Rate) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	fits := l.spare.Admits(false, l.booked.Plus(extra))
+	return l.bookIf(l.spare.AdmitsExtra(l.booked.Plus(extra)), extra)
+}
+
+// bookStart is bookExtra for a line's lowest layer. The last may overdraw, as the last join may.
+func (l *ledger) bookStart(extra overload.Rate) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bookIf(l.spare.AdmitsStart(l.booked), extra)
+}
+
+func (l *ledger) bookIf(fits bool, extra overload.Rate) bool {
 	if fits {
 		l.booked = l.booked.Plus(extra)
 	}

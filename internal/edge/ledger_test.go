@@ -41,7 +41,7 @@ func TestMigrationsBeginAsFastAsTheirRoomAllows(t *testing.T) {
 
 func TestCopiesOfAudioAreBookedOnlyInRoomThatNewcomersCouldHave(t *testing.T) {
 	var l ledger
-	l.settle(overload.Spare{Newcomers: overload.Rate{Bits: 100e3, Packets: 100}, Movers: overload.Rate{Bits: 1e9, Packets: 1e6}})
+	l.settle(overload.Spare{Newcomers: overload.Rate{Bits: 100e3, Packets: 100}, Movers: overload.Rate{Bits: 1e9, Packets: 1e6}, Learnt: overload.Rate{Bits: 1e9, Packets: 1e6}})
 	extra := overload.Rate{Bits: 70e3}
 	if first, second := l.bookExtra(extra), l.bookExtra(extra); !first || second || l.booked != extra {
 		t.Errorf("it booked the first: %v, the second: %v, and has %+v", first, second, l.booked)

@@ -40,7 +40,8 @@ func (v *viewer) choose(now mono.Time, choice signal.Choice) (lines int, err err
 	if v.sender.Connected() {
 		v.plan(now)
 	}
-	return v.sender.Lines(), nil
+	v.edge.roster.charge(v)
+	return v.sender.Lines(), err
 }
 
 // Add implements backup.Standby.

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"sync/atomic"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/liveness"
@@ -20,10 +21,12 @@ type seating struct {
 	seat       *seat
 	number     int         // of the seat, which is its turn to move if the edge dies
 	claimUntil mono.Time   // while it is awaitingSeat
+	seeksAt    mono.Time   // while it is withheld, when its backups are next asked to take it
 	seated     atomic.Bool // it is one of the seat's holders
 	confirmed  atomic.Bool // it is one of the seat's connected holders
 	played     atomic.Bool // here or, by its ticket, elsewhere
 	connected  atomic.Bool // its state is no longer offered
+	withheld   atomic.Bool // it was shed, and is sent nothing until it has a seat again
 	displaced  atomic.Bool // it is silent, and the control loop has found that others need what it was being sent
 }
 
@@ -37,6 +40,10 @@ func (v *viewer) keepSeat(now mono.Time, conn liveness.Checkable) bool {
 		v.edge.roster.release(v)
 		return true
 	}
+	if v.seating.withheld.Load() {
+		v.regainSeat(now)
+		return true
+	}
 	if !v.edge.roster.hold(v, v.edge.limit(v.seating.played.Load())) {
 		return false
 	}
@@ -44,4 +51,24 @@ func (v *viewer) keepSeat(now mono.Time, conn liveness.Checkable) bool {
 		v.seating.played.Store(true)
 	}
 	return true
+}
+
+// withhold takes the seat of a viewer that may never ask again, and leaves it its session. The shortage may be a wrong estimate, or pass.
+func (v *viewer) withhold(mono.Time) {
+	v.seating.withheld.Store(true)
+	v.edge.roster.release(v)
+	v.sender.Withhold(true)
+}
+
+// regainSeat lets a withheld viewer go on once there is room for one who fails over. Until then it goes to a backup if it can.
+func (v *viewer) regainSeat(now mono.Time) {
+	const seekEvery = 2 * time.Second
+	e := v.edge
+	if e.roster.hold(v, v.arrivalLimit(true)) {
+		v.seating.withheld.Store(false)
+		v.sender.Withhold(false)
+	} else if now >= v.seating.seeksAt && e.control.elsewhere.Load() > 0 {
+		v.seating.seeksAt = now.Add(seekEvery)
+		v.evacuate(now)
+	}
 }

@@ -30,6 +30,10 @@ const ownRoomWait, drainRoomWait = 200 * time.Millisecond, 2 * time.Second
 // Turns take that long only for a stream of few packets, whose viewers bear a silence of 1.75 s before they ask again.
 const ownTurnWait = 1400 * time.Millisecond
 
+// ownProofWait is how much of that it waits for a path with no known limit to prove itself.
+// It is then taken at the pace of offers, since its own offer would be, and would cost more.
+const ownProofWait = ownTurnWait - 400*time.Millisecond
+
 // Condition implements backup.Edge. It counts the room in sessions like those that the edge backs up.
 func (e *Edge) Condition() backup.Condition {
 	now, seated, price := mono.Now(), e.roster.seated(), e.backedUp.price.Load()
@@ -136,7 +140,11 @@ func (s standby) seat(m backup.Migration) error {
 		return err
 	}
 	if !m.HandedOver || !m.Planned { // an owner paces a drain itself
-		if err := e.ledger.admitMigration(mono.Now(), s.viewing.Offer.Overlaps, e.joins.MoverGap()); err != nil {
+		err := e.ledger.admitMigration(mono.Now(), s.viewing.Offer.Overlaps, e.joins.MoverGap())
+		if errors.Is(err, errUnproven) && mono.Now().Sub(m.StoppedAt) >= m.Postponed+ownProofWait {
+			err = e.ledger.admitMigration(mono.Now(), false, e.joins.MoverGap())
+		}
+		if err != nil {
 			return err
 		}
 	}

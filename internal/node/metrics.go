@@ -177,7 +177,7 @@ func (s series) edge(stats edge.Stats) {
 	s.gauge("shared_bottleneck_viewers", "Viewers who are paced, and may be lowered, for such a link.", float64(stats.Grouped))
 	s.gauge("thinned_levels", "Temporal levels of video that all viewers go without, because the edge is short of capacity.", float64(stats.Thinning))
 	s.gauge("keyframe_wait_seconds", "How long the last viewer's copy of a usual keyframe would wait if the path were full. It is reckoned from the keyframes' sizes until the path has been half full.", stats.KeyframeWait.Seconds())
-	s.counter("shed_viewers_total", "Viewers sent away, because not even the lowest layers fitted.", uint64(stats.Shed))
+	s.counter("shed_viewers_total", "Viewers sent away or paused, because not even the lowest layers fitted.", uint64(stats.Shed))
 	s.counter("handed_over_viewers_total", "Viewers passed on to even out the load.", uint64(stats.HandedOver))
 	s.gauge("send_limit_bits_per_second", "What sending is held to, by --max-mbit or by loss on the path; 0 if nothing.", zeroIfInfinite(stats.Path.Bits))
 	s.gauge("send_limit_packets_per_second", "The same for packets in both directions, by loss on the path.", zeroIfInfinite(stats.Path.Packets))

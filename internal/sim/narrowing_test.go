@@ -17,8 +17,7 @@ func init() {
 	schedules["narrows-short-queue"] = schedule{narrowsBehindAShortQueue, 3}
 	schedules["narrows-with-sound"] = schedule{narrowsWithSound(55, 90), 0}
 	sideEffects["narrows-with-sound"] = `asked again`
-	schedules["narrows-under-a-few"] = schedule{narrowsWithSound(30, 48), 3}
-	knownIssues["a-first-limit-silences-a-few"] = knownIssue{"narrows-under-a-few", `asked again`, 4, 120}
+	schedules["narrows-under-a-few"] = schedule{narrowsWithSound(30, 48), 6}
 	schedules["narrows-tightly"] = schedule{narrowsTightlyBehindAShortQueue, 0}
 	sideEffects["narrows-tightly"] = longGap
 }

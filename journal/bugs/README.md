@@ -10,7 +10,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
-- [When a link narrows, the first limit silences a few viewers](first-limit-silences-a-few.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
@@ -150,6 +149,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The admin commands fail inside a pod](admin-address-in-brackets.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
 - [One stream that a client cannot decode stops its others for good](an-undecodable-stream-stops-the-others.md)
+- [A passing shortage ended stock players' sessions for good](an-estimate-ends-stock-players.md)
 - [A Kubernetes update takes the standby's origin too soon](an-update-outruns-ffmpeg.md)
 - [Five answers differed from the manual](answers-differed-from-the-manual.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
@@ -193,6 +193,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The check passed a stream that had only one gateway](check-passes-a-lone-gateway.md)
 - [Another session's check silenced a viewer's address](check-takes-an-address.md)
 - [A choice that was made just before an edge failed was lost](choice-lost-as-an-edge-fails.md)
+- [What a seated viewer added passed neither admission nor the ledger](choices-pass-no-ledger.md)
 - [A clip begins on the lowest layer](clip-begins-on-the-lowest-layer.md)
 - [Closing a segment races with a playlist](closing-a-segment-races-with-a-playlist.md)
 - [A viewer got no reason when its stream turned to a codec that it lacked](codec-turns.md)
@@ -300,6 +301,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The fleet page's filter of broadcasts misleads](filter-of-broadcasts.md)
 - [Firefox connects without checking its backups, and so cannot migrate](firefox-connects-before-it-checks-a-backup.md)
 - [The first entry of a take changes after it was listed](first-entry-of-a-take-changes.md)
+- [When a link narrowed, the first limit silenced a few viewers](first-limit-silences-a-few.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
 - [The test of a connection's memory counted some of its own clients](footprint-test-counted-clients.md)
@@ -339,6 +341,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
 - [A hidden player did not hear of a stream's end after a failover](hidden-player-misses-the-end.md)
+- [An edge most of whose sessions were hidden never found its path full](hidden-players-outvote-those-who-watch.md)
 - [An edge's history kept every offer that never connected](history-keeps-unconnected-offers.md)
 - [Players are sent to a balancer that has no HLS](hls-is-listed-at-the-balancer.md)
 - [A stock HLS player never starts, for one stream in about fifteen](hls-loses-its-first-group-to-rounding.md)
@@ -421,6 +424,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Any sender's media could stand in for its Finished](media-for-finished.md)
 - [Doors shun an edge for seconds after viewers can reach it again](mended-edge-is-still-shunned.md)
 - [Confirmed messages were dropped, and a refused one was delivered](messages-had-no-owner.md)
+- [A starting door could crash on the map of its methods](methods-race-as-a-door-starts.md)
 - [A migrated viewer misses a keyframe that a reconnecting one gets](migrant-misses-a-keyframe.md)
 - [A migrated session that is asked to move repeats a second of audio](migrated-session-hints-zero.md)
 - [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)

@@ -31,3 +31,6 @@ Those figures are for 80 to 100 sessions beside 60. The two failures had over 90
 Such refusals on an unproven path are [still open](loss-burst-stops-migrations.md).
 
 **Without migration** an edge calls no other, and so cannot tell that it is cut off. It then still welcomes viewers. None can get a frame twice, since there are no backups.
+
+**Later.** `thin-sessions-outgrow-a-path` still failed 2 of 200 seeds, where the path had not proved itself for the last few sessions within 1.4 s. Their offers would have been admitted all the same.
+So from 1 s on they are taken at the pace of offers, if the path has no known limit. It then failed none of 200.

@@ -74,9 +74,12 @@ type Viewer struct {
 	Moved     bool             // it came from another edge
 	Fresh     bool             // it was still a newcomer there
 	Playing   bool             // it has connected
+	Quiet     bool             // it has been sent no media for a group, as when its video is hidden and has no sound
 	Migrating bool             // it was taken over from another edge, and has yet to acknowledge media
 	Stays     bool             // it may never ask again if it is sent away
 	Demand    [Bottom + 1]Rate // what it would take, by steps down from the layers that it asked for
+	// Hidden is the part of that which is only kept, for video that it has paused.
+	Hidden Rate
 	// Surcharge is the part of its lowest layers' bit/s that is charged for small packets, and never sent.
 	Surcharge float64
 	// Rise comes on top of Demand when the sender's bitrate has just risen. That may be a passing burst,

@@ -38,6 +38,7 @@ type Sample struct {
 	Feedback []*Feedback
 	Viewers  []Viewer // oldest first
 
+	Withheld    int // viewers who have lost their seats, and wait for room
 	FreeSeats   int
 	WholeSeats  int     // the viewers beyond which layers are lowered for want of seats; zero if there is no such limit
 	SeatBitrate float64 // that a seat stands for at least
@@ -153,6 +154,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		d.Pressure = max(d.Pressure, pressure.Of(shard.Lag))
 	}
 	late := d.Pressure >= pressure.Late
+	c.trimHidden(s)
 	c.measure(now, s, late)
 	capacity := c.capacity(s.Feed)
 	if c.path.enforced() {
@@ -201,7 +203,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		d.Pause, c.pausedAt = pauseFor, now
 	}
 	// Those who kept their seats may be too few for any keyframe of theirs to show that the others would fit again.
-	if c.path.mayHaveWidened() && s.Offers >= leastOffers && !late && now.Sub(c.pausedAt) >= group {
+	if c.path.mayHaveWidened() && (s.Offers >= leastOffers || s.Withheld > 0) && !late && now.Sub(c.pausedAt) >= group {
 		d.Pause, c.pausedAt = 2*pauseFor, now
 	}
 	if p.seat[processor] > 0 && c.costs.saturated() { // the prices are too low, or joins take what they leave

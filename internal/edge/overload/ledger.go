@@ -12,8 +12,8 @@ import (
 // been lowered, but a layer changes only at a keyframe. So whatever adds traffic must also find room here first (journal/join-credits.md).
 
 const (
-	// catchUpTimes is how many times its rate a newcomer takes until it has caught up with live.
-	catchUpTimes = 3
+	// CatchUpTimes is how many times its rate a newcomer takes until it has caught up with live.
+	CatchUpTimes = 3
 	// moverOverdraft is how far viewers who are failing over may book beyond the path, whatever the others' layers.
 	moverOverdraft = 0.05
 )
@@ -31,6 +31,8 @@ var leastPath = handshake.Times(leastViewers)
 // Spare is what may still be booked. It is infinite where no rate is stated, and negative where too much has been.
 type Spare struct {
 	Newcomers, Movers Rate
+	// Learnt is what is left of a limit that the edge has found. What seated viewers add must fit that too, since no handshake slows them down.
+	Learnt Rate
 	// Migrations come all at once, with no offer and no handshake to slow them down. So they may book only what the path is known to carry.
 	Migrations   Rate
 	MigrationGap time.Duration // the least time between two
@@ -39,7 +41,7 @@ type Spare struct {
 	proven          Rate
 }
 
-var unstated = Spare{Newcomers: Stated{}.rate(), Movers: Stated{}.rate(), Migrations: Stated{}.rate()}
+var unstated = Spare{Newcomers: Stated{}.rate(), Movers: Stated{}.rate(), Learnt: Stated{}.rate(), Migrations: Stated{}.rate()}
 
 // Admits reports whether there is room for one more, after so much has been booked. The last may overdraw, so that any viewer fits an idle edge.
 func (s Spare) Admits(moved bool, booked Rate) bool {
@@ -48,6 +50,12 @@ func (s Spare) Admits(moved bool, booked Rate) bool {
 	}
 	return !booked.exceeds(s.Newcomers)
 }
+
+// AdmitsExtra is Admits for more than a seated viewer is being sent.
+func (s Spare) AdmitsExtra(booked Rate) bool { return !booked.exceeds(s.Newcomers.atMost(s.Learnt)) }
+
+// AdmitsStart is Admits for the lowest layer of a seated viewer's line. It has its room already, as one who fails over has had.
+func (s Spare) AdmitsStart(booked Rate) bool { return !booked.exceeds(s.Movers.atMost(s.Learnt)) }
 
 // Limited reports whether the path has a limit that was stated or has been found.
 func (s Spare) Limited() bool { return s.Newcomers != unstated.Newcomers }
@@ -77,7 +85,7 @@ func (v *Viewer) Booking() Rate {
 	case v.Moved: // it begins at the next keyframe, so it has nothing to catch up on
 		return booking.Plus(handshake)
 	}
-	return booking.atLeast(v.peak(Bottom).Times(catchUpTimes)).Plus(handshake)
+	return booking.atLeast(v.peak(Bottom).Times(CatchUpTimes)).Plus(handshake)
 }
 
 // book returns what is spare of a path once the viewers and an overhead are booked. It first takes back the upgrades
@@ -107,7 +115,7 @@ func (p *prices) book(viewers []Viewer, had []int, booked load, path Rate) Spare
 		return Rate{share(bits, path.Bits), share(packets, path.Packets)}
 	}
 	movers := spare(p.shed().plus(moverOverdraft, load{bits: 1, packets: 1})).Plus(lendable(viewers, path))
-	return Spare{Newcomers: spare(p.shed()), Movers: movers, Migrations: movers}
+	return Spare{Newcomers: spare(p.shed()), Movers: movers, Learnt: unstated.Learnt, Migrations: movers}
 }
 
 // lendable returns what viewers who are failing over may book of the others' higher layers. Those are lowered at the keyframe
@@ -152,7 +160,9 @@ func (c *Controller) spare(s *Sample, extra Rate) Spare {
 		spare.unmeasuredSeats, spare.proven = leastViewers-len(s.Viewers), proven
 		return spare
 	}
-	spare.Migrations = spare.Migrations.atMost(proven)
+	if spare.Migrations = spare.Migrations.atMost(proven); c.path.enforced() {
+		spare.Learnt = proven
+	}
 	return spare
 }
 

@@ -48,7 +48,8 @@ type path struct {
 	// These are all viewers' present layers, those that they have been allotted, their highest and their lowest.
 	playing, allotted, wanted, lowest Rate
 
-	proven float64 // the most bit/s that it has sustained since the last cut
+	audience int     // the viewers who do not abstain
+	proven   float64 // the most bit/s that it has sustained since the last cut
 
 	earlier Rate // what the earlier viewers take on their lowest layers
 	// earlierSurcharge is the part of those bits that is only charged.
@@ -101,13 +102,16 @@ func (p *path) capacity() (c Rate) {
 // observe takes a sample, and judges the rounds on which feedback has come.
 // A shard that is starved of processor time stamps its packets early and reads late, so what it sent then shows nothing.
 func (p *path) observe(now mono.Time, s *Sample, starved bool) {
-	p.vote = countVotes(now, s.Viewers, p.quorum(s.Viewers))
-	p.playing, p.allotted, p.wanted, p.lowest = Rate{}, Rate{}, Rate{}, Rate{}
+	p.playing, p.allotted, p.wanted, p.lowest, p.audience = Rate{}, Rate{}, Rate{}, Rate{}, 0
 	for i := range s.Viewers {
 		v := &s.Viewers[i]
+		if !v.abstains(now) {
+			p.audience++
+		}
 		p.playing, p.allotted = p.playing.Plus(v.Sending), p.allotted.Plus(v.Demand[v.Steps])
 		p.wanted, p.lowest = p.wanted.Plus(v.Demand[0]), p.lowest.Plus(v.Demand[Bottom])
 	}
+	p.vote = countVotes(now, s.Viewers, p.quorum(s.Viewers))
 	if len(s.Viewers) > 0 {
 		p.firstAt = s.Viewers[min(len(s.Viewers)-1, leastTrains)].Since.Add(joinTime)
 	}
@@ -142,7 +146,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	}
 	p.settleDrops()
 	p.attested = p.limited() && (p.attested || p.vote.many)
-	if len(s.Viewers) >= p.quorum(s.Viewers) && p.credible() {
+	if p.audience >= p.quorum(s.Viewers) && p.credible() {
 		if p.state == limitFound && !p.attested {
 			p.shaper.retry(p.present)
 		}
@@ -151,8 +155,8 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 		}
 		p.enforceLimit()
 	}
-	p.provisional = p.state == limitFound && len(s.Viewers) >= leastTrains && p.credible()
-	if p.enforced() && len(s.Viewers) >= leastViewers {
+	p.provisional = p.state == limitFound && p.audience >= leastTrains && p.credible()
+	if p.enforced() && p.audience >= leastViewers {
 		p.sharedAt = now
 	}
 }
@@ -160,7 +164,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 // quorum returns how many viewers it takes for a bottleneck that most of them meet to count as the edge's.
 // Enough to time a round will do, if most are left over from an audience that has shown the edge to have one.
 func (p *path) quorum(viewers []Viewer) int {
-	if n := len(viewers); n > 0 && n < leastViewers && viewers[n/2].Since < p.sharedAt {
+	if n := len(viewers); n > 0 && p.audience < leastViewers && viewers[n/2].Since < p.sharedAt {
 		return leastTrains
 	}
 	return leastViewers
@@ -183,9 +187,9 @@ func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 		return p.requests.makeWay(p.nextPace(s, need, behind), need)
 	case p.provisional:
 		return p.nextPace(s, need, behind).atLeast(p.lowest.Plus(need.minus(p.allotted).atLeast(Rate{})).Times(outrunBy))
-	case p.present-p.overflowAt < 2*window && len(s.Viewers) >= p.quorum(s.Viewers) && p.stated == Rate{}:
+	case p.present-p.overflowAt < 2*window && p.audience >= p.quorum(s.Viewers) && p.stated == Rate{}:
 		return need.Times(drainGain)
-	case (p.spilling() || p.lapsed && p.stated == Rate{} && !p.requests.crowd(p.capacity())) && len(s.Viewers) >= leastTrains:
+	case (p.spilling() || p.lapsed && p.stated == Rate{} && !p.requests.crowd(p.capacity())) && p.audience >= leastTrains:
 		return Rate{max(near*p.capacity().Bits, leastGain*max(need.Bits, p.playing.Bits)), math.Inf(1)}
 	case p.wary():
 		return Rate{max(blindBurst*p.capacity().Bits, leastGain*max(need.Bits, p.playing.Bits)), math.Inf(1)}

@@ -175,9 +175,11 @@ func (c *Controller) packetsInARush(s *Sample, need Rate) float64 {
 // A crowd fills a path before any feedback on that can come, and a seat cannot be taken back. So for the sake of those
 // who were there before, seats are given only as far as bursts have been seen to arrive, which as a rule is several times the mean.
 func (c *Controller) provenRoom(now mono.Time, viewers []Viewer) int {
-	var earlier, timed, seen, heard int
+	var earlier, timed, seen, heard, quiet int
 	for i := range viewers {
-		if v := &viewers[i]; v.Playing {
+		if v := &viewers[i]; v.abstains(now) {
+			quiet++
+		} else if v.Playing {
 			if now.Sub(v.Since) >= seenWithin {
 				seen++
 			}
@@ -193,7 +195,7 @@ func (c *Controller) provenRoom(now mono.Time, viewers []Viewer) int {
 	}
 	// An edge that fills from empty has nobody to protect, and a bound would slow every restart. It pauses at the first sign of a queue.
 	if earlier == 0 && c.path.slowedLately() {
-		return max(seen, leastViewers)
+		return quiet + max(seen, leastViewers)
 	}
 	if timed <= earlier/2 {
 		return math.MaxInt32
@@ -214,7 +216,7 @@ func (c *Controller) provenRoom(now mono.Time, viewers []Viewer) int {
 		if heard > leastViewers && c.path.requests.latest.exceeds(seenRate.Times(crushShare)) {
 			step = crushGrowth
 		}
-		proven = max(proven, min(provenLow, int(step*float64(heard))))
+		proven = max(proven, min(provenLow, quiet+int(step*float64(heard))))
 	}
-	return max(proven, int(growth*float64(seen)), leastViewers)
+	return max(proven, quiet+max(int(growth*float64(seen)), leastViewers))
 }

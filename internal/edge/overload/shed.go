@@ -90,3 +90,27 @@ func (p *prices) evacuees(viewers []Viewer, busy float64) (count int) {
 	}
 	return count
 }
+
+// trimHidden takes away the room that is kept for hidden video, as far as the path does not have it. Those who watch come first.
+func (c *Controller) trimHidden(s *Sample) {
+	var lowest, hidden Rate
+	for i := range s.Viewers {
+		lowest, hidden = lowest.Plus(s.Viewers[i].Demand[Bottom]), hidden.Plus(s.Viewers[i].Hidden)
+	}
+	if hidden == (Rate{}) {
+		return
+	}
+	path := c.capacity(s.Feed)
+	mark := c.prices(path, path).failover()
+	if c.path.limited() && c.path.credible() {
+		path, mark = path.atMost(c.path.capacity()), admitLimit
+	}
+	taken := lowest.Plus(c.extra.atLeast(Rate{})).Plus(Rate{Packets: c.received * float64(len(s.Viewers))})
+	lacking := min(taken.minus(Rate{path.Bits * mark[bits], path.Packets * mark[packets]}).atLeast(Rate{}).share(hidden.atLeast(Rate{1, 1})), 1)
+	for i := 0; lacking > 0 && i < len(s.Viewers); i++ {
+		v := &s.Viewers[i]
+		for steps := range v.Demand {
+			v.Demand[steps] = v.Demand[steps].minus(v.Hidden.Times(lacking)).atLeast(Rate{})
+		}
+	}
+}

@@ -13,7 +13,7 @@ const (
 	burstVote = 3 * group
 )
 
-// vote says what over half of the viewers have met, one vote each, whether or not they report.
+// vote says what over half of the viewers have met, one vote each, whether or not they report. Those who are sent nothing can meet nothing, and have none.
 //
 // Reports speak for the path only with that backing. They come by the train, so a few viewers may send all that a slot has,
 // and what those meet on their own links then looks like a queue that everyone shares.
@@ -29,7 +29,7 @@ func countVotes(now mono.Time, viewers []Viewer, quorum int) vote {
 	var playing, standing, bursts, timed int
 	for i := range viewers {
 		v := &viewers[i]
-		if !v.Playing {
+		if !v.Playing || v.abstains(now) {
 			continue
 		}
 		if playing++; v.Timed {
@@ -43,6 +43,11 @@ func countVotes(now mono.Time, viewers []Viewer, quorum int) vote {
 	}
 	half := max(playing, min(quorum, fewViewers)) / 2
 	return vote{standing: standing > half, bursts: bursts > half, many: bursts > quorum/2, timed: timed > playing/2}
+}
+
+// abstains reports whether the viewer is sent nothing, and not because of trouble that it has met.
+func (v *Viewer) abstains(now mono.Time) bool {
+	return v.Quiet && (v.Troubled == 0 || now.Sub(v.Troubled) >= burstVote)
 }
 
 // Lossy reports whether a share of packets lost is more than noise.

@@ -126,7 +126,7 @@ func (tx *Sender) OwesFeedback(now mono.Time) bool {
 func (tx *Sender) owesOnlyAudio(now mono.Time) bool {
 	for i := range tx.streams {
 		s := &tx.streams[i]
-		if s.suspended() && (s.sound == nil || s.muted) {
+		if s.suspended() && (s.sound == nil || s.silenced()) {
 			continue
 		}
 		if p := s.frames.Publication(); p != nil && now.Sub(p.LiveAt()) < liveness.UnansweredDoubt {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/prefetch"
@@ -17,6 +18,9 @@ const demandWeight = 1.0 / 16
 // usualWeight has the usual rate of the lowest layers follow a rise over about 20 s.
 const usualWeight = demandWeight / 8
 
+// quietAfter is longer than the pauses of a still screen.
+const quietAfter = 2 * time.Second
+
 // demand is what passes between a viewer's shard and the control loop.
 type demand struct {
 	tariff Tariff
@@ -26,7 +30,9 @@ type demand struct {
 	peak      ladder      // with it, and at once, since lowering a layer takes up to a group as it is
 	payload   int         // bit/s of the video that it asked for and its link takes
 	migrating atomic.Bool // it was taken over from another edge, and has yet to acknowledge media
+	quiet     atomic.Bool // it has been sent no media for quietAfter
 	sending   AtomicRate
+	hidden    AtomicRate
 	flow      [cache.DropMiddle + 1]AtomicRate
 	// These are the lowest layers' rates before any burst, and at this moment.
 	usual, current AtomicRate
@@ -81,6 +87,17 @@ func (s *AtomicRate) Load() overload.Rate {
 // lowered returns how many layers the viewer must go without.
 func (d *demand) lowered() int { return int(d.steps.Load()) }
 
+// restate is state after a change that the viewer has asked for. That is no burst of a sender's, and counts at once.
+func (d *demand) restate(streams []stream) {
+	clear(d.mean.wanted[:])
+	clear(d.peak.wanted[:])
+	usual := d.usual.Load()
+	d.usual.Store(overload.Rate{})
+	if d.state(streams, 0, false); d.payload == 0 {
+		d.usual.Store(usual)
+	}
+}
+
 // state tells the control loop what the viewer takes and would take. The budget is its link's, or zero if that is not known yet.
 // While no sender is live its demand stands, or its place would be given away.
 func (d *demand) state(streams []stream, budget int, bursting bool) {
@@ -88,12 +105,13 @@ func (d *demand) state(streams []stream, budget int, bursting bool) {
 	var peakSending, sending, catchUp overload.Rate
 	keyframe, below := 0, overload.Bottom
 	var flow [cache.DropMiddle + 1]overload.Rate
+	var hidden overload.Rate                       // the room that is kept for hidden video
 	var trueSize, current overload.Rate            // of the lowest layers
 	payload, lowest, kept, risen := 0, 0, 0, false // kept is the payload for which paused lines keep room
 	for i := range streams {
 		s := &streams[i]
 		p := s.frames.Publication()
-		if p == nil || len(s.frames.Layers()) == 0 && !p.SoundOnly() || s.muted && (s.listening || p.SoundOnly()) {
+		if p == nil || s.unseated() || len(s.frames.Layers()) == 0 && !p.SoundOnly() || s.muted && (s.listening || p.SoundOnly()) {
 			continue
 		}
 		var sound overload.Rate
@@ -116,6 +134,9 @@ func (d *demand) state(streams []stream, budget int, bursting bool) {
 		top := s.top(layers)
 		if s.paused {
 			top, kept = 0, kept+layers[0].Rate()
+		}
+		if s.hidden {
+			hidden = hidden.Plus(d.tariff.Track(layers[0], 0))
 		}
 		payload, lowest = payload+layers[top].Rate(), lowest+layers[0].Rate()
 		trueSize, current = trueSize.Plus(Tariff{}.Track(layers[0], 0)), current.Plus(d.tariff.Track(layers[0], layers[0].Drift()))
@@ -146,6 +167,10 @@ func (d *demand) state(streams []stream, budget int, bursting bool) {
 	for level, rate := range flow {
 		d.flow[level].Store(d.tariff.Session(rate))
 	}
+	if sending == (overload.Rate{}) { // its heartbeats take some of that room
+		hidden = hidden.Plus(d.tariff.payload(0, 1/thinHeartbeat.Seconds()).Times(-1))
+	}
+	d.hidden.Store(overload.Rate{Bits: max(hidden.Bits, 0), Packets: max(hidden.Packets, 0)})
 	d.keyframe.Store(int64(keyframe))
 	d.below.Store(int32(below))
 	d.sending.Store(d.tariff.Session(sending.Plus(catchUp)))
@@ -210,7 +235,7 @@ func (tx *Sender) PrefetchSample() {
 func (tx *Sender) Sample(playing bool) overload.Viewer {
 	d, a := &tx.demand, &tx.arrival
 	sample := overload.Viewer{
-		Since: a.Since, Moved: a.Moved, Fresh: a.Fresh, Stays: a.Stays, Playing: playing, Migrating: d.migrating.Load(),
+		Since: a.Since, Moved: a.Moved, Fresh: a.Fresh, Stays: a.Stays, Playing: playing, Quiet: d.quiet.Load(), Hidden: d.hidden.Load(), Migrating: d.migrating.Load(),
 		Keyframe: float64(8 * d.keyframe.Load()), Sending: d.sending.Load(), Steps: d.lowered(), Surcharge: float64(d.surcharge.Load()),
 		Timed: tx.receiver.timed.Load(), Troubled: mono.Time(tx.receiver.troubledAt.Load()), Member: &tx.receiver.member,
 	}

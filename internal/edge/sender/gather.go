@@ -31,7 +31,7 @@ func (tx *Sender) gather(now mono.Time) {
 			s.frames.Resume()
 		}
 		if s.sound != nil {
-			s.sound.gather(now, batch, s.muted)
+			s.sound.gather(now, batch, s.silenced())
 		}
 		if !s.opening.done {
 			tx.openStream(now, s, limit)

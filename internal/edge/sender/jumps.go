@@ -65,7 +65,7 @@ func (s *stream) restIfMuted() {
 }
 
 func (s *stream) hasSound(now mono.Time) bool {
-	return !s.muted && s.sound.frames.CameSince(now.Add(-soundPause))
+	return !s.silenced() && s.sound.frames.CameSince(now.Add(-soundPause))
 }
 
 func (s *stream) hasPicture() bool { return s.frames.Publication() != nil && !s.soundOnly() }

@@ -37,6 +37,7 @@ func (tx *Sender) repairable(now mono.Time, s *stream, seq uint16) *media.Frame 
 		return nil
 	}
 	switch behind := tx.shared.behind(); {
+	case behind && s.outdated(f): // it gets no grace
 	case tx.sharesDelay():
 		transit -= ampleGrace
 	case behind && now.Sub(mono.Time(tx.shared.overrunAt.Load())) < overrunOutlasted:
@@ -54,6 +55,13 @@ func (tx *Sender) repairable(now mono.Time, s *stream, seq uint16) *media.Frame 
 		return nil
 	}
 	return f
+}
+
+// outdated reports whether a frame is of a layer that the viewer has left or is leaving, at a keyframe that has come.
+// On a late edge, repairs of it would only hold that keyframe up.
+func (s *stream) outdated(f *media.Frame) bool {
+	target := s.frames.Target()
+	return target != nil && target.Slot() != f.Track && (f.Position < s.key || s.frames.CanFall())
 }
 
 // repairGrace returns how much later than a frame its repair may come, by the room that the layers being sent leave on the link.

@@ -10,6 +10,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/egress"
+	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/repair"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -107,24 +108,28 @@ func (tx *Sender) addLateLine(wanted signal.Subscription) {
 }
 
 // Choose takes a viewer's new wishes, unless it has made a later choice. It reports whether the backups must know of them before anything is sent.
-// An error is a *signal.Refusal, and nothing has then changed.
+// An error is a *signal.Refusal. Nothing has then changed, unless the edge has no room for a line. That alone stays closed until it has.
 func (tx *Sender) Choose(choice signal.Choice) (Change, error) {
 	if choice.Serial != 0 && choice.Serial <= tx.choice {
-		return Unchanged, nil
+		return Unchanged, tx.holds.refusal
 	}
 	if err := tx.check(choice); err != nil {
 		return Unchanged, err
 	}
-	change := Changed
+	change, booked := Changed, tx.openRate(tx.Lowered())
+	if !slices.ContainsFunc(tx.streams, func(s stream) bool { return s.unseated() }) {
+		tx.holds.freed = overload.Rate{}
+	}
 	for i := len(tx.streams); i < len(choice.Streams); i++ {
 		tx.addLateLine(signal.Subscription{Stream: choice.Streams[i], Layer: media.MaxLayers - 1, After: item(choice.After, i, nil)})
+		tx.streams[i].hold, tx.streams[i].withheld = awaitsPrice, tx.holds.withheld
 		change, tx.progress.started = Outdated, false // a backup would not know that the line's indexes are in use
 	}
 	tx.choice = max(tx.choice, choice.Serial)
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		layer, wasPaused := item(choice.Layer, i, s.wanted), s.paused
-		s.suspend(item(choice.Pause, i, s.paused), item(choice.Drop, i, s.dropped))
+		tx.want(s, item(choice.Pause, i, s.hidden), item(choice.Drop, i, s.dropped))
 		// Someone is waiting for another layer, so a keyframe is asked for as soon as it is of use. A line that opens has the cached one.
 		if layer != s.wanted && s.frames.Layer() != nil && !s.paused && !wasPaused {
 			s.frames.Hurry()
@@ -137,7 +142,10 @@ func (tx *Sender) Choose(choice signal.Choice) (Change, error) {
 		tx.stopLateLines()
 	}
 	tx.Follow()
-	return change, nil
+	tx.bookLayers(booked)
+	tx.openHeld()
+	tx.demand.restate(tx.streams)
+	return change, tx.holds.refusal
 }
 
 // item returns what a list of a choice says of a line, or else what holds so far.
@@ -187,12 +195,12 @@ func (tx *Sender) check(choice signal.Choice) error {
 	return nil
 }
 
-func (s *stream) suspend(paused, dropped bool) {
-	s.paused, s.dropped = paused, dropped
-	s.frames.Suspend(paused, dropped)
+func (s *stream) suspend(hidden, dropped bool) {
+	s.hidden, s.dropped, s.paused = hidden, dropped, hidden || s.hold != unheld || s.withheld
+	s.frames.Suspend(s.paused, dropped)
 }
 
-// suspended reports whether the viewer has asked for no video on the line.
+// suspended reports whether no video is to be sent on the line.
 func (s *stream) suspended() bool { return s.paused || s.dropped }
 
 // started reports whether the viewer lacks nothing that it needs to begin the line.

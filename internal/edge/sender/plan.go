@@ -51,7 +51,7 @@ func (tx *Sender) PlanDue(now mono.Time, behind bool) bool {
 // waiting reports whether a stream is about to start, so that its layer must be chosen now.
 func (tx *Sender) waiting() bool {
 	for i := range tx.streams {
-		if s := &tx.streams[i]; s.frames.Publication() != nil && s.frames.Layer() == nil && !s.soundOnly() {
+		if s := &tx.streams[i]; s.frames.Publication() != nil && s.frames.Layer() == nil && !s.soundOnly() || tx.mayOpen(s) {
 			return true
 		}
 	}
@@ -77,6 +77,9 @@ type Planned struct {
 
 // Plan aims every stream at the layer that the viewer wants, its link takes and the edge can afford.
 func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
+	if tx.openHeld() {
+		tx.demand.restate(tx.streams)
+	}
 	m, main, lowered, sound := &tx.shard.menu, tx.main(), tx.demand.lowered(), 0
 	if tx.demand.planned = lowered; limits.Lowest {
 		lowered = overload.Bottom
@@ -101,7 +104,7 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 			demand.Rates = append(demand.Rates, layer.SteadyRate())
 		}
 		m.demands[i] = demand
-		if s.sound != nil && !s.muted && (len(layers) > 0 || s.paused && s.frames.Publication() != nil) {
+		if s.sound != nil && !s.silenced() && (len(layers) > 0 || s.paused && s.frames.Publication() != nil) {
 			sound += s.frames.Publication().Audio().Rate()
 		}
 	}
@@ -133,6 +136,9 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	}
 	if tx.demand.migrating.Load() && (tx.acks.Count > 0 || now.Sub(tx.arrival.At) > liveness.RegularWithin) {
 		tx.demand.migrating.Store(false)
+	}
+	if quiet := now.Sub(max(tx.progress.sent, tx.arrival.At)) >= quietAfter; quiet != tx.demand.quiet.Load() {
+		tx.demand.quiet.Store(quiet)
 	}
 	planned.First, tx.progress.planned = tx.progress.planned == 0, now
 	return planned

@@ -35,6 +35,7 @@ type testEdge struct {
 func newEdge() *testEdge {
 	e := new(testEdge)
 	e.shared = Shared{Source: &e.Source, JoinsWait: func(mono.Time) bool { return false }, BookExtra: e.book}
+	e.shared.BookStart, e.shared.RoomForLine = func(overload.Rate) bool { return true }, func(overload.Rate) error { return nil }
 	e.shared.Decide(new(new(overload.Controller).Idle(1)))
 	return e
 }

@@ -24,6 +24,10 @@ type Shared struct {
 	OlderNodes func() bool
 	// BookExtra takes room on the edge's path for more than a viewer is being sent, and reports whether there is any.
 	BookExtra func(overload.Rate) bool
+	// BookStart is the same for a line's lowest layer, which may overdraw as a viewer does who fails over.
+	BookStart func(overload.Rate) bool
+	// RoomForLine returns why the edge cannot keep the room of another line's lowest layer.
+	RoomForLine func(overload.Rate) error
 
 	decision  atomic.Pointer[overload.Decision]
 	feedback  mailbox.Box[*overload.Feedback]

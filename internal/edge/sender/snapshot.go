@@ -38,7 +38,7 @@ func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.S
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers(), Carried: max(s.rank, 0) + 1, VideoRests: s.videoRests, VideoJumps: s.videoJumps}
-		stream.Height, stream.Paused, stream.Dropped = s.height, s.paused, s.dropped
+		stream.Height, stream.Paused, stream.Dropped = s.height, s.hidden, s.dropped
 		if limits.Blind {
 			stream.Carried = s.carried
 		}

@@ -45,7 +45,7 @@ func (tx *Sender) SendSteady(now mono.Time, conn *transport.Conn) {
 	tx.progress.queued = 0
 	for i := range tx.streams {
 		if s := &tx.streams[i]; s.sound != nil {
-			s.sound.gather(now, batch, s.muted)
+			s.sound.gather(now, batch, s.silenced())
 		}
 	}
 	tx.gatherVideo(now, tx.main(), limit)

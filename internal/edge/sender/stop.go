@@ -100,7 +100,7 @@ func (tx *Sender) SendsAudio(now mono.Time) bool {
 // AwaitsAudio reports whether audio is about to begin. It will tell the viewer of the drain, which the session's end could not: see MustStartOver.
 func (tx *Sender) AwaitsAudio(now mono.Time) bool {
 	for i := range tx.streams {
-		if s := &tx.streams[i]; s.sound != nil && s.sound.served == 0 && !s.muted && s.sound.frames.CameSince(now.Add(-soundPause)) {
+		if s := &tx.streams[i]; s.sound != nil && s.sound.served == 0 && !s.silenced() && s.sound.frames.CameSince(now.Add(-soundPause)) {
 			return true
 		}
 	}

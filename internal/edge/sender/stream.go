@@ -39,8 +39,11 @@ type stream struct {
 	sound       *sound         // nil if the offer has no audio line for it
 	listening   bool           // the offer has no video line for it
 	muted       bool           // the viewer has asked not to be sent its audio for now
-	paused      bool           // or its video
+	hidden      bool           // or its video
 	dropped     bool           // or anything of it
+	hold        hold           // why the edge has yet to open it
+	withheld    bool           // see Sender.Withhold
+	paused      bool           // its video is not sent, because it is hidden, held or withheld
 	late        bool           // the offer did not name it
 	videoJumps  uint8          // as backup.Stream has them
 	videoRests  bool           // see jumps.go

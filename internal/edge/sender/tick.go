@@ -11,9 +11,7 @@ import (
 )
 
 const (
-	// A surplus viewer that has to wait hears from the edge this often, which is just enough to keep it from moving.
-	surplusHeartbeat = 200 * time.Millisecond
-	// After longestWait it has given up its group, and is sent the next keyframe. Only that can take it to a lower layer.
+	// After longestWait a surplus viewer has given up its group, and is sent the next keyframe. Only that can take it to a lower layer.
 	longestWait = time.Second
 )
 
@@ -46,7 +44,7 @@ func (tx *Sender) YieldsTick(now mono.Time, conn *transport.Conn) bool {
 	if yields && tx.shared.Decided().Measured && tx.main().frames.CanFall() {
 		return false // if it missed this keyframe, it would be surplus for another group
 	}
-	if yields && now.Sub(max(tx.progress.sent, tx.reports.last)) >= surplusHeartbeat {
+	if yields && now.Sub(max(tx.progress.sent, tx.reports.last)) >= waitingHeartbeat {
 		tx.Report(now, conn)
 	}
 	return yields
