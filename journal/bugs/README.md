@@ -728,6 +728,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two drains close together stopped the picture](two-drains-stop-the-picture.md)
 - [Two home edges that fail together overfilled the third](two-home-edges-fail.md)
 - [Two origins with one name both took senders, and edges got only one's streams](two-origins-with-one-name.md)
+- [A viewer who is being handed over gets frames from two edges](two-sessions-send-the-same-frames.md)
 - [Positions were trusted across timelines](two-timelines.md)
 - [A sender without a priority showed pictures twice as it took over](two-ways-on-air.md)
 - [After an edge's death, the new edge sent repairs that nobody had asked for](unasked-repair-repeats-a-frame.md)

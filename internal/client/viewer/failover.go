@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/assemble"
+	"spillway.example/spillway/internal/media/codec"
 )
 
 const (
@@ -51,6 +52,7 @@ const (
 
 var (
 	errNoConnection = errors.New("the media port could not be reached")
+	errOverlap      = errors.New("the edge has sent what the next was asked for")
 	errNoCodec      = errors.New("the server's answer has no line of H.264, VP8 or Opus")
 )
 
@@ -288,11 +290,27 @@ func (v *Viewer) resumeAfter(now mono.Time) []cursor {
 
 // overlaps reports whether a draining edge's frame may also come from the next edge, which was
 // told to start earlier than this one ends. It would be stamped as live there, and pass for new.
-func (t *receiveTrack) overlaps(frame *assemble.Frame) bool {
+func (t *receiveTrack) overlaps(timestamp uint32) bool {
 	if t.told == nil || t.session.handOverAt == mono.Never {
 		return false
 	}
-	return !t.told.covers(frame.Timestamp) && (!t.handOver.set || !t.told.covers(t.handOver.timestamp))
+	return !t.told.covers(timestamp) && (!t.handOver.set || !t.told.covers(t.handOver.timestamp))
+}
+
+// avoidOverlap takes a packet of such a frame, and leaves the viewer with one session to send what follows. That is the next, which begins at
+// a keyframe, and this one ends. Only if it has just begun that very keyframe does the viewer play on, and ask anew for what follows that.
+func (t *receiveTrack) avoidOverlap(payload []byte) {
+	s, v := t.session, t.session.viewer
+	switch {
+	case s != v.current || s.failure != nil && !errors.Is(s.failure, errOverlap):
+	case codec.FormatOf(t.codec).BeginsKey(payload) && (v.successor == nil || !v.successor.connected):
+		s.failure = nil // the frames before may have come in the same burst
+		v.drop(v.successor)
+		v.policy.End()
+		v.resume()
+	default:
+		s.failure = errOverlap
+	}
 }
 
 // deliver passes on a track's frame unless the viewer is already past it, and reports whether it did.
@@ -304,7 +322,7 @@ func (v *Viewer) deliver(now mono.Time, t *receiveTrack, frame *assemble.Frame) 
 	if s == v.current && v.successor != nil && v.successor.tracks[t.line].shown {
 		return false
 	}
-	if t.overlaps(frame) {
+	if t.overlaps(frame.Timestamp) {
 		return false
 	}
 	if s.edge != "" { // only Spillway's timestamps mean the same in every session

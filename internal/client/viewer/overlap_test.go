@@ -1,6 +1,7 @@
 package viewer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,30 +9,43 @@ import (
 )
 
 // In each case an offer is on its way when a draining edge sends a keyframe that lies after the offer's cursor.
-// The next edge would start at that keyframe too, and stamp it as live.
+// The next edge would start at that keyframe too, and stamp it as live. So the viewer shows it only if it passes that offer's session up.
 func TestNothingIsShownThatAnOfferUnderWayAsksFor(t *testing.T) {
-	unanswered := func(string) (*dial.Grant, error) { return nil, nil }
-	for name, prepare := range map[string]func(w *world){
-		"the edge was silent, and wakes to drain": func(w *world) {
-			w.run(800 * time.Millisecond)
-			w.edges[0].unfed, w.door = true, unanswered
+	const held = 500 * time.Millisecond
+	wakesToDrain := func(silentFrom time.Duration) func(w *world) {
+		return func(w *world) {
+			w.run(silentFrom)
+			w.edges[0].unfed, w.viewer.driver = true, busyDoor{w, held}
 			w.run(watchdog + 2*oneWay)
 			w.edges[0].unfed, w.edges[0].drainAfter = false, w.live()+12
-		},
-		"nothing had come on the line yet": func(w *world) {
+		}
+	}
+	for name, c := range map[string]struct {
+		prepare func(w *world)
+		playsOn bool
+	}{
+		"the edge was silent, and wakes to drain":    {prepare: wakesToDrain(1100 * time.Millisecond)},
+		"it wakes with that keyframe in its backlog": {prepare: wakesToDrain(800 * time.Millisecond), playsOn: true},
+		"nothing had come on the line yet": {playsOn: true, prepare: func(w *world) {
 			w.run(3 * oneWay)
-			w.viewer.resumeAfter(w.now) // as when another line tells of the drain
-			w.door, w.edges[0].drainAfter = unanswered, 12
-		},
+			w.viewer.current.handOverAt = w.now // as when another line tells of the drain
+			w.viewer.driver, w.edges[0].unfed = busyDoor{w, held}, true
+			for len(w.requests) == 1 || !w.viewer.current.connected {
+				w.run(oneWay)
+			}
+			w.edges[0].unfed, w.edges[0].drainAfter = false, 12
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
-				prepare(w)
+				c.prepare(w)
 				shown := len(w.frames)
 				w.run(400 * time.Millisecond)
-				within(w.t, "frames", len(w.frames), shown, shown)
-				if !w.viewer.current.tracks[0].handOver.set {
-					w.t.Error("the draining edge sent nothing")
+				if playsOn := len(w.frames) > shown; playsOn != c.playsOn || slices.Contains(w.left, "edge-0") == playsOn {
+					w.t.Errorf("it has shown %d more frames, and left %v", len(w.frames)-shown, w.left)
+				}
+				if w.run(held); slices.Contains(w.left, "edge-1") != c.playsOn {
+					w.t.Errorf("after that offer's answer it has left %v", w.left)
 				}
 			})
 		})

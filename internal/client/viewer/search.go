@@ -72,8 +72,12 @@ func (v *Viewer) post(now mono.Time, offer retry.Offer, parameter string, done f
 		path, query, _ := strings.Cut(url, "?")
 		url = strings.TrimSuffix(path+"?"+parameter+"&"+query, "&")
 	}
+	v.posted++
 	v.driver.Request(now, url, asked.local.Offer(mediaLines), func(now mono.Time, grant *dial.Grant, err error) {
-		done(now, asked, grant, err)
+		v.posted--
+		if done(now, asked, grant, err); v.current != nil && v.successor == nil && (v.posted == 0 || v.barred != nil) {
+			v.current.forgetNext()
+		}
 	})
 }
 

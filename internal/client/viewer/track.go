@@ -116,6 +116,9 @@ func (t *receiveTrack) receivePlain(now mono.Time, header *rtp.Header, payload [
 	if t.readCSRCs(now, header); len(payload) > 0 && t.outlivesDrain(header) {
 		s.forgetDrain()
 	}
+	if len(payload) > 0 && t.overlaps(header.Timestamp) {
+		t.avoidOverlap(payload)
+	}
 	t.readPlayoutDelay(now, header)
 	if t.heard = now; t.backlog.since == 0 && !t.audio {
 		t.backlog = backlog{since: now, bytes: s.bytes}

@@ -105,6 +105,7 @@ type Viewer struct {
 	random  *rand.Rand
 
 	unanswered []mono.Time // when each offer under way was sent, in order
+	posted     int         // offers under way, with those that are no part of a search
 
 	admitted   int   // sessions so far
 	stumbles   int   // sessions in a row that never connected
@@ -232,7 +233,6 @@ func (v *Viewer) setback(now mono.Time, err error, exhausted bool) {
 	case lasting && v.current != nil && refusal.Reason != string(signal.Revoked):
 		v.policy.End()
 		v.barred = err
-		v.current.forgetNext()
 	case lasting:
 		v.end(now, err)
 	case exhausted && !v.config.Patient:

@@ -298,7 +298,7 @@ func TestNothingIsShownPastAGuessThatFallsShortOfTheDrainCursor(t *testing.T) {
 	for _, short := range []bool{true, false} {
 		inWorld(t, func(w *world) {
 			w.run(200 * time.Millisecond)
-			w.door = func(string) (*dial.Grant, error) { return nil, errNoConnection }
+			w.door = func(string) (*dial.Grant, error) { return nil, nil }
 			guess := int(w.viewer.resumeAfter(w.now)[0].timestamp) / frameTicks
 			if w.edges[0].drainAfter = guess; short {
 				w.edges[0].drainAfter += 2
