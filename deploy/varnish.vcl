@@ -29,6 +29,11 @@ sub vcl_recv {
         return (synth(404));
     }
     unset req.http.Cookie;
+    # Without HTTPS, only Accept-Encoding shows Chromium's own player, and Varnish rewrites that. So the packager is told as by HTTPS.
+    if (!req.http.Sec-Fetch-Dest && req.http.Accept-Encoding ~ "identity;q=1, \*;q=0$") {
+        set req.http.Sec-Fetch-Dest = "video";
+        set req.http.Sec-CH-UA-Mobile = "?0";
+    }
     # The rules below know a token only in the query. Media needs none, and all viewers share its address.
     if (req.http.Authorization ~ "(?i)^Bearer +[\w.~-]+$" && req.url ~ "^[^?]*(\.m3u8|/recordings|/access)(\?|$)" && req.url !~ "[?&]token=") {
         if (req.url ~ "\?") {

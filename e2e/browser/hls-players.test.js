@@ -74,3 +74,20 @@ test('a bare video element plays if it is started once it has loaded', async (t)
   await until('it to play or fail', () => page.evaluate('!!bare.error || bare.getVideoPlaybackQuality().totalVideoFrames > 90'), 40_000);
   assert.equal(await page.evaluate('bare.error?.message'), undefined);
 });
+
+test('a bare video element gets one playlist without HTTPS too', async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1'] });
+  await cluster.send([{ stream: 'game', audio: '64kbit' }]);
+  // A browser treats loopback as it does HTTPS, but not a name for it.
+  const named = (/** @type {string} */ url) => url.replace(/127[\d.]+/, 'plain.test');
+  const packager = cluster.node('packager-1').http;
+  const page = await openPage(t, named(`${packager}/assets/player/index.js`), [`--host-resolver-rules=MAP plain.test ${new URL(packager).hostname}, MAP * ~NOTFOUND`]);
+  /** @type {string[]} */
+  const playlists = [];
+  page.on('request', (request) => /\.m3u8/.test(request.url()) && playlists.push(new URL(request.url()).pathname));
+  const src = named(`${packager}/hls/cup/game/index.m3u8?token=${cluster.token}`);
+  await page.evaluate(`window.bare = Object.assign(document.createElement('video'), ${JSON.stringify({ autoplay: true, src })}); document.body.replaceChildren(bare)`);
+  await until('it to play or fail', () => page.evaluate('!!bare.error || bare.getVideoPlaybackQuality().totalVideoFrames > 30'), 40_000);
+  assert.deepEqual(await page.evaluate('[isSecureContext, bare.error?.message, bare.webkitAudioDecodedByteCount > 0]'), [false, undefined, true]);
+  assert.ok(playlists.some((path) => /video\d/.test(path)) && !playlists.some((path) => /aac|opus/.test(path)), `it read ${playlists}`);
+});

@@ -97,7 +97,7 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 
 // withDefaultAudio has an index offer only AAC to a browser's own player. Chromium's would change codecs as it adapts, and fail.
 func withDefaultAudio(w http.ResponseWriter, r *http.Request, request frontdoor.PlaylistRequest) frontdoor.PlaylistRequest {
-	w.Header().Add("Vary", "Sec-Fetch-Dest")
+	w.Header().Add("Vary", "Sec-Fetch-Dest") // and every playlist varies by Accept-Encoding
 	if !request.Query.Has("audio") && isBrowsersPlayer(r) {
 		request.Query.Set("audio", hls.AAC.String())
 	}
@@ -115,20 +115,26 @@ func withDefaultStills(w http.ResponseWriter, r *http.Request, request frontdoor
 
 func isBrowsersPlayer(r *http.Request) bool {
 	element := r.Header.Get("Sec-Fetch-Dest")
-	return element == "video" || element == "audio"
+	return element == "video" || element == "audio" || isChromiumsLoader(r)
+}
+
+// isChromiumsLoader knows Chromium's own player without HTTPS, where a browser sends no Sec- headers. It refuses encodings in
+// words that no other browser uses, and a script cannot set that header.
+func isChromiumsLoader(r *http.Request) bool {
+	return r.Header.Get("Sec-Fetch-Dest") == "" && strings.HasSuffix(r.Header.Get("Accept-Encoding"), "identity;q=1, *;q=0")
 }
 
 // isPagesPlayer reports whether a page's script asks, such as hls.js. Without HTTPS, a browser shows that only across origins.
 func isPagesPlayer(w http.ResponseWriter, r *http.Request) bool {
 	w.Header().Add("Vary", "Origin")
 	destination := r.Header.Get("Sec-Fetch-Dest")
-	return destination == "empty" || destination == "" && r.Header.Get("Origin") != ""
+	return destination == "empty" || destination == "" && r.Header.Get("Origin") != "" && !isChromiumsLoader(r)
 }
 
 // isChromiumsPlayer goes by a header that no other browser sends.
 func isChromiumsPlayer(w http.ResponseWriter, r *http.Request) bool {
 	w.Header().Add("Vary", "Sec-CH-UA-Mobile")
-	return isBrowsersPlayer(r) && r.Header.Get("Sec-CH-UA-Mobile") != ""
+	return isBrowsersPlayer(r) && r.Header.Get("Sec-CH-UA-Mobile") != "" || isChromiumsLoader(r)
 }
 
 // liveStream returns a stream whose playlists are up to date.

@@ -42,6 +42,9 @@ It also leaves the mirror case, in which a frame of AAC lies exactly at the vide
 
 **The fix.** That player now gets [one muxed playlist](../chromiums-own-player.md), in which neither case can arise. The shorter AAC parts were therefore not tried again.
 
-**What is left.** Without HTTPS the browser sends neither `Sec-Fetch-Dest` nor `Sec-CH-UA-Mobile`, so it gets the index of any other player. That is the player's limit. Its User-Agent cannot tell it from hls.js in the same browser.
+**Without HTTPS** (K5 of 46529776) the browser sends neither `Sec-Fetch-Dest` nor `Sec-CH-UA-Mobile`, and we had concluded that nothing tells its player from hls.js. That was wrong.
+Its requests have `Accept-Encoding: gzip, identity;q=1, *;q=0`, which a script cannot set. The packager now goes by that too, and so do our rules for Varnish. That mends all three faults of separate playlists, where shorter AAC parts mend half of one and change what is recorded.
 
-**Test.** `TestMuxedSegmentsHaveAllTheAudioInStepAndUnbroken` in `internal/packager/hls`. `TestSeparatePlaylistsHaveNoSampleExactlyAtAnEnd` there is expected to fail.
+**What is left.** Another cache that serves plain HTTP may rewrite that header. The player then gets the index of any other.
+
+**Test.** `TestMuxedSegmentsHaveAllTheAudioInStepAndUnbroken` in `internal/packager/hls`. `TestSeparatePlaylistsHaveNoSampleExactlyAtAnEnd` there is expected to fail. `TestChromiumsOwnPlayerIsKnownWithoutHTTPS` is in `internal/packager` and, through Varnish, in `e2e/hls`. "A bare video element gets one playlist without HTTPS too" runs the real browser.

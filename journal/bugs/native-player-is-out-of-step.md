@@ -18,7 +18,7 @@ AAC, which that player gets, is cut where the video is, and begins with silence 
 Opus is cut as before, since all packagers must cut it alike.
 
 Chromium's own player now gets [one muxed playlist](../chromiums-own-player.md), which also holds for Opus and through a cache. With Opus, the audio went from 1.10 s behind the video to 0.08 s.
-Without HTTPS the packager [does not know that player](native-player-goes-back-after-a-pause.md).
+Behind some caches without HTTPS, the packager [does not know that player](native-player-goes-back-after-a-pause.md).
 
 ## The cost
 

@@ -15,7 +15,7 @@ If it has fetched all three of its segments by then, it drops them and reloads t
 
 **The fix.** The player has [one muxed playlist](../chromiums-own-player.md), so it seeks once. Its reload carries the playlist's entity tag, and waits for a newer segment.
 
-**What is left.** A shared cache may answer that reload itself for a second. So may the packager, if two elements of one page play the same address, since the browser then sends one of them without the tag. Without HTTPS the packager does not know the player.
+**What is left.** A shared cache may answer that reload itself for a second. So may the packager, if two elements of one page play the same address, since the browser then sends one of them without the tag.
 
 With 4 to 10 copies at once on four cores, the browser test of a bare element with `autoplay` passed 51 of 52 runs. The failure left no log. With eight busy loops besides, it passed 27 of 30.
 In the two failures that were read, the playlist got no new segment for seconds, and in one of them the starved sender had published again. That is [a join during a break](native-player-cannot-join-a-new-stream.md). [Two causes](native-player-fails-at-its-second-join.md) have been removed since.

@@ -106,7 +106,7 @@ func TestOneBreakStopsAPlaylistThatStaysBehindOnlyOnce(t *testing.T) {
 }
 
 // Chromium's own player goes back to where it joined if the newest sample that it has read lies exactly at the end of what it has
-// of the other rendition. It gets separate playlists only without HTTPS.
+// of the other rendition. It gets separate playlists only without HTTPS, through a cache that rewrites Accept-Encoding.
 func TestSeparatePlaylistsHaveNoSampleExactlyAtAnEnd(t *testing.T) {
 	if !testkit.ExpectFailure(t, "a sample of (video0|aac) lies exactly where a segment of (aac|video0) ends") {
 		checkNoSampleAtAnEnd(t, 0, AAC)
