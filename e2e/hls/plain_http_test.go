@@ -22,7 +22,10 @@ func TestChromiumsOwnPlayerIsKnownWithoutHTTPS(t *testing.T) {
 		testkit.Eventually(t, patience, "the index is served", func() bool {
 			request := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, address, nil))
 			request.Header.Set("Accept-Encoding", encodings)
-			response := testkit.Must(http.DefaultClient.Do(request))
+			response, err := http.DefaultClient.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
 			defer response.Body.Close()
 			index = testkit.Must(io.ReadAll(response.Body))
 			return response.StatusCode == http.StatusOK
