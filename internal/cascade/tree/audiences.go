@@ -39,6 +39,10 @@ type audiences struct {
 	below, large []affinity.Audience
 	top          counts // the mostWatched of below, lately
 
+	// counter is the relay that was last told this node's counts, at countedAt.
+	counter   string
+	countedAt mono.Time
+
 	divided   []string
 	dividedAt mono.Time
 }
@@ -71,6 +75,19 @@ func (a *audiences) takeReport(now mono.Time, from topology.Peer, report *wire.R
 		}
 		a.reported[child][audience.Stream] = count{audience.Size, now}
 	}
+}
+
+// mayTell reports whether a parent may be told this node's counts. Origins add up what their relays say, so only one relay
+// may have them at a time, and the next must wait until they have lapsed at the last one and above it. Peaks outlast that wait.
+func (a *audiences) mayTell(now mono.Time, parent topology.Peer) bool {
+	if parent.Tier != topology.Relay {
+		return true
+	}
+	if parent.Name != a.counter && a.counter != "" && now.Sub(a.countedAt) < 2*reportedLife {
+		return false
+	}
+	a.counter, a.countedAt = parent.Name, now
+	return true
 }
 
 // takeTotal takes a parent's total.

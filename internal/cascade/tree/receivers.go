@@ -157,7 +157,7 @@ func (r *receiver) FillReport(now mono.Time, to *upstream.Parent, report *wire.R
 	if report.Drained = r.standing.Drained; report.Drained {
 		return // what reaches a drained node reaches no viewer
 	}
-	if r.feeds.Selective() && report.Active && !r.parents.Helps(to) { // or they would be counted twice
+	if r.feeds.Selective() && report.Active && !r.parents.Helps(to) && r.audiences.mayTell(now, to.Peer) { // or they would be counted twice
 		report.Audiences = r.role.ownAudiences()
 	}
 	if report.Heard = r.common.heard; to.Tier == topology.Origin {
