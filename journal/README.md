@@ -197,6 +197,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [What half an hour of churn showed](soak.md)
 - [Leaving an edge that is unwell but alive](unwell-edges.md)
 - [Going home, and to new edges](going-home.md)
+- [One budget for the moves that edges choose to make](one-budget-for-moves.md)
+- [Rationing keyframe requests](rationed-keyframes.md)
 - [Breaking the fleet on purpose](fault-campaign.md)
 - [Real browsers under random faults](browser-faults.md)
 - [An audit from outside](audit.md)

@@ -27,7 +27,7 @@ func (s *seekers) join() bool {
 	return count < s.room.Load() && s.count.CompareAndSwap(count, count+1)
 }
 
-// SetMoverRoomElsewhere tells the edge how many more moved viewers the other edges would seat.
+// SetMoverRoomElsewhere tells the edge how many moved viewers the other edges would seat for it.
 func (e *Edge) SetMoverRoomElsewhere(seats int) { e.seekers.room.Store(int64(seats)) }
 
 // seekMore hands over a viewer that lacks a stream, when its turn has come. One that does not move by itself is left to its cover.

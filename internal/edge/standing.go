@@ -3,9 +3,9 @@ package edge
 import (
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/pressure"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/balance"
 	"spillway.example/spillway/internal/edge/liveness"
@@ -13,7 +13,7 @@ import (
 	"spillway.example/spillway/internal/edge/overload"
 )
 
-// This file compares the edge with the others, ten times a second, and has viewers move for the result. Package outlier says whether the edge
+// This file compares the edge with the others, ten times a second. Package outlier says whether the edge
 // is degraded, and package balance who should go home or to an emptier edge.
 
 // Fleet is what an edge knows of the others.
@@ -34,13 +34,16 @@ type standing struct {
 	moved    atomic.Int64                  // viewers who have been asked to go home, or to an emptier edge
 	since    atomic.Int64                  // when its standing last changed
 	departed outlier.Departed
+	budget   balance.Budget
 
 	// The rest belongs to the control loop.
-	judge   outlier.Judge
-	host    balance.Host
-	mover   balance.Mover
-	turn    int // where the next round through the viewers begins
-	leaving int // the most viewers that the edge has had since it was found degraded
+	surveyor     outlier.Surveyor
+	judge        outlier.Judge
+	host         balance.Host
+	mover        balance.Mover
+	spiller      spiller
+	turn         int // where the next round through the viewers begins
+	suffererTurn int // and through those who suffer
 }
 
 type healthReport struct {
@@ -94,7 +97,12 @@ func (e *Edge) reviewStanding(now mono.Time) {
 	if stalled {
 		s.judge.NoteStall(now)
 	}
-	verdict := s.judge.Step(now, self, counts, edges)
+	if isBusy(decided) {
+		s.judge.NoteBusy(now)
+	}
+	peers := s.surveyor.Survey(now, self, edges)
+	verdict := s.judge.Step(now, self, counts, edges, peers)
+	e.Troubled.Store(counts.Troubled > 0 && 2*counts.Troubled >= counts.Watching)
 	e.SavesKeyframes.Store(verdict.SavesKeyframes)
 	e.backups.Owner().SetHurried(verdict.SavesKeyframes || verdict.Standing == signal.Degraded)
 	report := healthReport{signal.Health{Standing: verdict.Standing, Watching: counts.Watching, Troubled: counts.Troubled, Size: e.seats}, verdict.Allowance}
@@ -107,21 +115,30 @@ func (e *Edge) reviewStanding(now mono.Time) {
 		s.since.Store(int64(now))
 		e.log.Warn("the edge's standing changed", "standing", report.Standing, "viewers", counts.Watching, "suffering", counts.Suffering)
 	}
+	s.budget.Step(now, len(e.control.viewers), peers, report.Standing == signal.Degraded || decided.Evacuate > 0)
 	if report.Standing == signal.Degraded {
 		e.evacuateSome()
 		return
 	}
+	e.relieve(now)
 	if self.Health = report.Health; len(suffering) > 0 && s.judge.MayLeave(now, self, edges) {
-		for _, v := range suffering[:min(len(suffering), int(overload.Interval/drainGap))] {
-			v.session.Do(v.endIfUnreached)
-		}
+		e.releaseUnreached(suffering)
 	}
 	if e.control.unsampledMovers.Load() > 0 || !e.FedWithin(now, outlier.Stall) {
 		s.mover.Rest(now)
 	}
-	if s.leaving = 0; !e.draining.Load() {
+	if !e.draining.Load() {
 		e.moveSome(now, s.mover.Step(now, self, movable, edges, s.fleet.Load().Totals, e.manyStreams != nil && e.manyStreams()))
 	}
+}
+
+// isBusy reports whether an edge's own viewers explain why it is late: they take much of its processor, or of a path whose limit it has met.
+func isBusy(d *overload.Decision) bool {
+	const (
+		busyFrom   = 0.4 // a host may take half of a processor, and a backlog doubles the traffic
+		narrowedAt = 1.5 // a path that its viewers would overfill by more did not carry them before, so it has a fault
+	)
+	return d.Pressure >= pressure.Late && d.ProcessorBusy >= busyFrom || d.Measured && d.PathBusy >= busyFrom && d.PathBusy < narrowedAt
 }
 
 // overdueOffers counts the recent ones that should have connected by now.
@@ -132,89 +149,4 @@ func (e *Edge) overdueOffers(now mono.Time) (count int) {
 		}
 	})
 	return count
-}
-
-// inTurn visits the viewers until told to stop, and begins the next time where it has stopped. Those who cannot leave thus hold up nobody.
-func (e *Edge) inTurn(visit func(*viewer) (more bool)) {
-	s, viewers := &e.standing, e.control.viewers
-	for range viewers {
-		if s.turn = (s.turn + 1) % len(viewers); !visit(viewers[s.turn]) {
-			return
-		}
-	}
-}
-
-// evacuateSome has the next viewers of a degraded edge leave, at the pace of a drain or faster.
-func (e *Edge) evacuateSome() {
-	s := &e.standing
-	s.leaving = max(s.leaving, len(e.control.viewers))
-	due := max(int(overload.Interval/drainGap), int(time.Duration(s.leaving)*overload.Interval/outlier.LeaveWithin))
-	e.inTurn(func(v *viewer) bool {
-		v.session.Do(v.flee)
-		due--
-		return due > 0
-	})
-}
-
-// moveSome asks so many viewers of each home zone to open a new session.
-func (e *Edge) moveSome(now mono.Time, moves map[string]int) {
-	due := 0
-	for _, count := range moves {
-		due += count
-	}
-	if due == 0 {
-		return
-	}
-	e.inTurn(func(v *viewer) bool {
-		if moves[v.entry.home] > 0 && v.mayBeMoved(now) && !v.sender.Health(now).Leaving {
-			moves[v.entry.home], due = moves[v.entry.home]-1, due-1
-			v.session.Do(v.moveOn)
-		}
-		return due > 0
-	})
-}
-
-// mayBeMoved reports whether the viewer can be asked to move without need. Any goroutine may call it.
-func (v *viewer) mayBeMoved(now mono.Time) bool {
-	return v.client.overlaps && v.entry.unpinned && now.Sub(v.sender.Arrival().At) >= balance.CalmFor
-}
-
-// moveOn has the viewer overlap its session with a new one, unless that could cost it anything. A door knows such a move by its video.
-func (v *viewer) moveOn(now mono.Time) {
-	if v.departure.stage == staying && v.sender.PlaysSteadily(now) && v.cover.CanAskAgain(now) && !v.cover.HandOverPlanned() {
-		v.edge.standing.moved.Add(1)
-		v.departAnew(now)
-	}
-}
-
-// endIfUnreached has a viewer ask for another edge if it would have, had it known that its media is being lost.
-func (v *viewer) endIfUnreached(now mono.Time) {
-	if v.state == serving && v.cover.CanAskAgain(now) && v.edge.seekers.room.Load() > 0 && v.sender.GetsOnlyHeartbeats(now) {
-		v.session.Close()
-	}
-}
-
-// flee takes the viewer from a degraded edge: to a backup, or else to a new session if it can open one and there is room.
-func (v *viewer) flee(now mono.Time) {
-	d := &v.departure
-	if v.state != serving {
-		return
-	}
-	if d.fledAt == 0 || now.Sub(d.fledAt) > 2*outlier.LeaveWithin {
-		d.fledAt = now
-	}
-	broken := v.sender.LacksFrames(now)
-	planned := v.cover.Evacuate(now, broken, now.Add(outlier.LeaveWithin))
-	arrival := v.sender.Arrival()
-	sentBack := arrival.Moved && arrival.At > mono.Time(v.edge.standing.since.Load()) // no other edge would have it
-	if planned && now.Sub(d.fledAt) < handOverWithin || sentBack || !v.cover.CanAskAgain(now) {
-		return
-	}
-	switch d.seeking = d.seeking || v.edge.seekers.join(); {
-	case !d.seeking:
-	case broken: // it has no picture to keep, and its offer will name the last frame that it had
-		v.session.Close()
-	default:
-		v.departAnew(now)
-	}
 }

@@ -65,7 +65,7 @@ func (n *Node) watchRoom() error {
 				others := n.edgesFleet()
 				n.edge.SetFleet(others)
 				n.edge.SetRoomElsewhere(others.Totals.In(n.plan.Zone).ShareOfRoom())
-				n.edge.SetMoverRoomElsewhere(others.Totals.All().MoverRoom)
+				n.edge.SetMoverRoomElsewhere(others.Totals.All().ShareOfMoverRoom())
 			}
 		}
 	}()

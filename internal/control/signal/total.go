@@ -79,3 +79,10 @@ func (ts Totals) All() Total {
 // ShareOfRoom returns the part of the room for newcomers that one more edge which is short may count on.
 // Each such edge counts on that room, and the viewers who found it taken would move for nothing.
 func (t Total) ShareOfRoom() int { return (t.Room + t.Short) / (t.Short + 1) }
+
+// ShareOfMoverRoom returns the part of the room for moved viewers that one more edge may count on.
+// No load shows which edges lack a stream, so any that has viewers may be counting on it too.
+func (t Total) ShareOfMoverRoom() int {
+	sharers := max(t.Occupied, 1)
+	return (t.MoverRoom + sharers - 1) / sharers
+}

@@ -139,7 +139,7 @@ func TestTheKeyframeThatAChangeAsksForIsUsed(t *testing.T) {
 }
 
 func TestAChangeAsksForNoKeyframeThatWouldBeTooNearTheLast(t *testing.T) {
-	s := newShow(t, aligned(100)...)
+	s := newShow(t, aligned(200)...)
 	w := s.join(nil)
 	s.run(10, w)
 	w.aim(2)

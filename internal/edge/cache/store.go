@@ -17,6 +17,10 @@ type Store struct {
 	streams   atomic.Pointer[map[media.StreamID]*Publication] // replaced, never changed
 	histories []history                                       // the writer's; that of the stream which ended last is at the end
 	lender    lender
+
+	// Troubled says that most of the edge's viewers get their video late or in part. They would probably lose a keyframe that they asked for,
+	// and then need the request at their next edge. So they get no ration.
+	Troubled atomic.Bool
 }
 
 // current returns every stream's publication. The caller must not change it.

@@ -67,6 +67,7 @@ type Track struct {
 	meter.Traffic
 	nextKey atomic.Int64 // where the next keyframe will be, if the shorter of the last two groups sets the period
 	offBeat atomic.Bool  // the last two groups differ, so the latest keyframe may have been asked for
+	rhythm  rhythm
 
 	// The rest is the writer's.
 	transit meter.Delay
@@ -177,6 +178,7 @@ func (t *Track) add(now mono.Time, frame *media.Frame, lender *lender) {
 			group := f.Position - last.Position
 			t.nextKey.Store(int64(f.Position + min(group, cmp.Or(t.group, group))))
 			t.offBeat.Store(max(group-t.group, t.group-group) > beatTolerance)
+			t.rhythm.note(group, t.group)
 			t.group = group
 		}
 	}

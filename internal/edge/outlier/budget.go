@@ -52,6 +52,12 @@ const (
 	leastEmptied = 2
 	// claimTime is how long an edge is suspect first. Of two that become so together, each has then heard of the other.
 	claimTime = 2 * loadsTakeUpTo
+	// rivalsLoadAge is how old the load of another ailing edge may be, if it is to show that that one has made no claim.
+	rivalsLoadAge = 3 * loadsTakeUpTo / 2
+	// onsetSpread is how much later than at one edge a fault that all share may show at another.
+	onsetSpread = 300 * time.Millisecond
+	// busyFor is how long the viewers of a busy edge may suffer before that counts against it.
+	busyFor = 10 * time.Second
 	// aftermath is how long viewers may suffer from one stall: they may miss a group of frames, and count for a while after that.
 	aftermath = 5*Stall + suffersFor
 	// The hold doubles with each verdict that follows the last within longestHold of the edge being well again.

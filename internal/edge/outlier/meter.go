@@ -77,10 +77,10 @@ type Departed struct {
 
 type departure struct{ at, suffersUntil mono.Time }
 
-// Add takes the meter of a viewer who has left, and a last look. One that was losing packets, and was then left waiting until it went, has suffered.
+// Add takes the meter of a viewer who has left, and a last look. One that was losing packets, and was then passed on or left waiting until it went, has suffered.
 // Any goroutine may call it.
-func (d *Departed) Add(now mono.Time, m *Meter, last Look) {
-	waited := now.Sub(m.lookedAt) >= Stall
+func (d *Departed) Add(now mono.Time, m *Meter, last Look, passedOn bool) {
+	waited := passedOn || now.Sub(m.lookedAt) >= Stall
 	if m.Note(now, last); waited && m.loss > hiddenLoss {
 		d.left.Put(departure{now, now.Add(suffersFor)})
 	} else if now < mono.Time(m.troubledUntil.Load()) {

@@ -71,7 +71,7 @@ func (z *zone) step(suffering func(edge int) int) (verdicts []Verdict, degraded 
 	heard := append([]Edge(nil), z.edges...)
 	for i := range z.edges {
 		e, bad := &z.edges[i], suffering(i)
-		verdict := z.judges[i].Step(z.now, *e, Counts{Watching: e.Viewers, Troubled: bad, Suffering: bad}, heard)
+		verdict := z.judges[i].Step(z.now, *e, Counts{Watching: e.Viewers, Troubled: bad, Suffering: bad}, heard, surveyOf(Peers(*e, heard)))
 		e.At, e.Health = z.now, signal.Health{Standing: verdict.Standing, Watching: e.Viewers, Troubled: bad}
 		if verdicts = append(verdicts, verdict); verdict.Standing == signal.Degraded {
 			degraded++
@@ -107,7 +107,7 @@ func TestOldLoadsSingleNoEdgeOut(t *testing.T) {
 					own.Suffering = viewers
 				}
 				e := &z.edges[i]
-				verdict := z.judges[i].Step(z.now, *e, own, heard)
+				verdict := z.judges[i].Step(z.now, *e, own, heard, surveyOf(Peers(*e, heard)))
 				e.At, e.Health = z.now, signal.Health{Standing: verdict.Standing, Watching: viewers, Troubled: own.Troubled}
 				if verdict.Standing == signal.Degraded {
 					degraded[i] = true
@@ -141,9 +141,10 @@ func TestACrowdedEdgeIsLeftOnlyForFreeSeats(t *testing.T) {
 func TestAFifthOfAZoneIsLeftAtMost(t *testing.T) {
 	for edges, want := range map[int]int{2: 1, 5: 1, 9: 1, 10: 2, 20: 4} {
 		z, most := newZone(edges, 100), 0
+		unwell := min(want+1, edges/2) // any more, and the trouble is widespread
 		for step := range 300 {
 			_, degraded := z.step(func(edge int) int {
-				if edge < edges/2 && step >= edges/2-edge { // those that sort last come first
+				if edge < unwell && step >= unwell-edge { // those that sort last come first
 					return 100
 				}
 				return 0

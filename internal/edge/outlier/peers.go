@@ -41,6 +41,17 @@ func witnesses(peers []Edge, since mono.Time) []Edge {
 	return slices.DeleteFunc(latest, func(e Edge) bool { return e.At < max(since, needed.Add(-loadsTakeUpTo)) })
 }
 
+// atWorst returns the peers as they may be by now: one that ailed, and has not reported since some moment, may have been found degraded.
+func atWorst(peers []Edge, since mono.Time) []Edge {
+	peers = slices.Clone(peers)
+	for i := range peers {
+		if e := &peers[i]; e.At < since && e.ails() {
+			e.Health.Standing = signal.Degraded
+		}
+	}
+	return peers
+}
+
 // share is so many viewers who fare badly, of so many.
 type share struct{ bad, of int }
 
@@ -71,7 +82,7 @@ func logChoose(n, k int) float64 {
 	return logFactorial(n) - logFactorial(k) - logFactorial(n-k)
 }
 
-// hasTurn reports whether an edge is among the fifth of its zone, or the one, that may be left. Degraded edges come first,
+// hasTurn reports whether an edge is among the fifth of its peers, or the one, that may be left. Degraded edges come first,
 // and then the suspect ones, so that every node finds the same. The rest are in the order of their viewers' trouble.
 func hasTurn(self Edge, peers []Edge) bool {
 	urgency := func(e Edge) float64 {
@@ -83,31 +94,25 @@ func hasTurn(self Edge, peers []Edge) bool {
 		}
 		return troubledAt(e).ratio()
 	}
-	ahead, inZone := 0, 1
+	ahead := 0
 	for _, e := range peers {
-		if e.Zone != self.Zone {
-			continue
-		}
-		if inZone++; urgency(e) > 0 && cmp.Or(cmp.Compare(urgency(e), urgency(self)), cmp.Compare(self.Name, e.Name)) > 0 {
+		if urgency(e) > 0 && cmp.Or(cmp.Compare(urgency(e), urgency(self)), cmp.Compare(self.Name, e.Name)) > 0 {
 			ahead++
 		}
 	}
-	return ahead < max(inZone/leftOneIn, 1)
+	return ahead < max((len(peers)+1)/leftOneIn, 1)
 }
 
-// zoneCanSpare reports whether one more edge may be emptied. One on trial has yet to take its share back, so it counts too.
+// canSpareOne reports whether one more edge may be emptied. One on trial has yet to take its share back, so it counts too.
 // In a zone that is short of machines, each edge would otherwise make the next suffer with its viewers, until most were empty.
-func zoneCanSpare(self Edge, peers []Edge) bool {
-	emptied, inZone := 0, 1
+func canSpareOne(peers []Edge) bool {
+	emptied := 0
 	for _, e := range peers {
-		if e.Zone != self.Zone {
-			continue
-		}
-		if inZone++; e.Health.Standing != signal.Well && e.Health.Standing != signal.Suspect {
+		if e.Health.Standing != signal.Well && e.Health.Standing != signal.Suspect {
 			emptied++
 		}
 	}
-	return emptied < max(inZone/leftOneIn, leastEmptied)
+	return emptied < max((len(peers)+1)/leftOneIn, leastEmptied)
 }
 
 // MayLeave reports whether a door should move a viewer who says that its video has stalled at an edge. That also helps
@@ -117,5 +122,5 @@ func MayLeave(self Edge, edges []Edge) bool {
 		return true
 	}
 	peers, own := Peers(self, edges), troubledAt(self)
-	return len(peers) > 0 && own.worseThan(troubledAt(peers...)) && hasTurn(self, peers)
+	return !surveyOf(peers).Widespread() && own.worseThan(troubledAt(peers...)) && hasTurn(self, peers)
 }

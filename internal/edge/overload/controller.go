@@ -18,8 +18,6 @@ const (
 	crowdViewers = 0.25
 	// While other work has just taken its cores, an edge's audience may grow by stallGrowth in a group.
 	stallGrowth = 0.1
-	// handOverShare of the viewers may be handed to other edges in a second.
-	handOverShare = 0.025
 	// evacuateAfter is how long the lowest layers may be too much for the processor. Longer, and the viewers who wait would freeze for a second.
 	evacuateAfter = 300 * time.Millisecond
 )
@@ -251,7 +249,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 		d.Shed = c.shed(now, s, lowest, &t)
 	}
 	d.WholeRoom = t.wholeRoom(overhead, c.path.layersMark())
-	d.Spill = c.spill(now, viewers, d.WholeRoom)
+	d.Spill = c.spill(now, d.WholeRoom)
 	if lowest[processor] > shedLimit[processor] && c.unfit >= evacuateAfter && c.costs.late() {
 		d.Evacuate = p.evacuees(s.Viewers, lowest[processor])
 	}
@@ -392,7 +390,7 @@ func (c *Controller) evenOut(now mono.Time, s *Sample, t *totals, lowered int) i
 	// Other edges count their room in viewers of the lowest layers, and these are to have all that they want.
 	room := math.Floor(float64(s.Elsewhere) * t.lowestShare())
 	// One takes about a group to leave, and until then the room that it will take still shows.
-	rate := min(handOverShare*float64(len(s.Viewers)), min(float64(lowered), room)/(2*group.Seconds()))
+	rate := min(float64(lowered), room) / (2 * group.Seconds())
 	due, rest := math.Modf(c.handOver + rate*min(s.Span, group).Seconds())
 	c.handOver = rest
 	return int(due)

@@ -8,6 +8,8 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/base/pressure"
+	"spillway.example/spillway/internal/edge/balance"
+	"spillway.example/spillway/internal/edge/outlier"
 )
 
 // layers are what a viewer of the model takes, by steps down.
@@ -49,6 +51,7 @@ type model struct {
 	traffic   Rate
 	reports   map[int64][]sentReport // by the slot in which they arrive
 	sample    Sample
+	moves     balance.Budget
 
 	everLimited      bool
 	shed, handedOver int
@@ -218,6 +221,8 @@ func (m *model) decide() {
 	m.sample.Viewers, m.sample.FreeSeats, m.sample.Elsewhere = m.viewers, math.MaxInt32, m.elsewhere
 	m.sample.Offers = m.offers
 	m.Decision = m.Step(m.now, &m.sample)
+	m.moves.Step(m.now, len(m.viewers), outlier.Survey{Peers: min(m.elsewhere, 1)}, false)
+	m.HandOver = m.moves.Take(m.HandOver)
 	m.sample, m.shed, m.handedOver = Sample{}, m.shed+m.Shed, m.handedOver+m.HandOver
 	m.everLimited = m.everLimited || !math.IsInf(m.Path.Packets, 1)
 	m.leave(m.Shed + m.HandOver)

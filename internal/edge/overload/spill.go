@@ -10,8 +10,8 @@ import (
 // Front doors balance edges only to within some percent, and viewers differ in what they take. So in a fleet whose links are nearly full,
 // one edge lowers layers while the next has room. It then passes just its excess on to backups that have room for all of those viewers' layers.
 
-// A session takes up to spillTakes to leave, and until then it still counts. No more than spillShare of the viewers go in that time.
-const spillTakes, spillShare = time.Second, 0.05
+// A session takes up to spillTakes to leave, and until then it still counts.
+const spillTakes = time.Second
 
 // wholeRoom returns how many more viewers like its own a path carries on the layers that they want. It is negative if they are too many.
 // That takes a stated bitrate, or else the share of a learnt path that layers may fill.
@@ -29,10 +29,10 @@ func (t *totals) wholeRoom(overhead, learnt load) int {
 }
 
 // spill returns how many sessions to pass on, once viewers have been lowered for a group.
-func (c *Controller) spill(now mono.Time, viewers, wholeRoom int) int {
+func (c *Controller) spill(now mono.Time, wholeRoom int) int {
 	if now.Sub(c.wholeAt) < group || wholeRoom >= 0 || now.Sub(c.spilledAt) < spillTakes {
 		return 0
 	}
 	c.spilledAt = now
-	return min(-wholeRoom, int(math.Ceil(spillShare*float64(viewers))))
+	return -wholeRoom
 }

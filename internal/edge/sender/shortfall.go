@@ -23,8 +23,6 @@ func (tx *Sender) waited(now mono.Time, main *stream) time.Duration {
 		return unacknowledged
 	case tx.progress.stopping:
 		return 0
-	case tx.asksAfterLoss(now):
-		return outlier.Stall
 	case main.frames.Skipping() && now.Sub(main.frames.Publication().LiveAt()) < liveness.UnheardFor:
 		return now.Sub(main.served)
 	case !main.video.Idle():
@@ -50,15 +48,17 @@ func (tx *Sender) GetsOnlyHeartbeats(now mono.Time) bool {
 	return tx.acks.Regular() && tx.unacknowledgedFor(now) > liveness.UnansweredAlone
 }
 
-// asksAfterLoss reports whether the viewer has lately lost packets, and been left without a picture.
-func (tx *Sender) asksAfterLoss(now mono.Time) bool {
-	return now < mono.Time(tx.health.brokenTill.Load()) && tx.LosesPackets(now)
-}
-
 // LacksFrames reports whether the viewer has probably missed video that no repair will bring, and so needs a keyframe.
+// A request for one does not show that: a whole audience may make those at once, with its pictures whole.
 func (tx *Sender) LacksFrames(now mono.Time) bool {
 	main := tx.main()
-	return tx.health.shortfall.LosesFrames() || tx.asksAfterLoss(now) || main.brokenAt > main.key || tx.unacknowledgedFor(now) > liveness.UnansweredDoubt
+	return tx.health.shortfall.LosesFrames() || main.brokenAt > main.key || tx.unacknowledgedFor(now) > liveness.UnansweredDoubt
+}
+
+// sparesLink reports whether the viewer is about to leave an unwell edge, and loses too many packets to see anything.
+// It is then sent only heartbeats, which frees a narrowed link for the calls that hand it over.
+func (tx *Sender) sparesLink() bool {
+	return tx.health.shortfall.LosesFrames() && tx.shared.Source.SavesKeyframes.Load()
 }
 
 // CountShortfall adds the viewer to the counts if it is being sent video, and reports whether it has been told to leave. Any goroutine may call it.
@@ -71,10 +71,10 @@ func (tx *Sender) CountShortfall(now mono.Time, counts *outlier.Counts) (leaving
 }
 
 // NoteDeparture tells the edge how the viewer fared last. It may have been sent nothing for a while before its session ended.
-func (tx *Sender) NoteDeparture(now mono.Time, departed *outlier.Departed) {
+func (tx *Sender) NoteDeparture(now mono.Time, departed *outlier.Departed, passedOn bool) {
 	if h := &tx.health; h.frozenAt.Load() != 0 {
 		loss, reported := tx.link.TakeReported()
-		departed.Add(now, &h.shortfall, outlier.Look{Loss: loss, Reported: reported})
+		departed.Add(now, &h.shortfall, outlier.Look{Loss: loss, Reported: reported}, passedOn)
 	}
 }
 

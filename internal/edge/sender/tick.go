@@ -42,9 +42,9 @@ func (tx *Sender) SendMedia(now mono.Time, conn *transport.Conn) {
 func (tx *Sender) YieldsTick(now mono.Time, conn *transport.Conn) bool {
 	yields := tx.Surplus() && tx.progress.asked == 0 && !tx.progress.stopping && pressure.Of(conn.Late()) == pressure.Overdue && now.Sub(tx.main().served) < longestWait
 	if yields && tx.shared.Decided().Measured && tx.main().frames.CanFall() {
-		return false // if it missed this keyframe, it would be surplus for another group
+		yields = false // if it missed this keyframe, it would be surplus for another group
 	}
-	if yields && now.Sub(max(tx.progress.sent, tx.reports.last)) >= waitingHeartbeat {
+	if yields = yields || tx.sparesLink(); yields && now.Sub(max(tx.progress.sent, tx.reports.last)) >= waitingHeartbeat {
 		tx.Report(now, conn)
 	}
 	return yields

@@ -1,0 +1,133 @@
+package cache
+
+import (
+	"sync/atomic"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
+)
+
+// A sender is asked for a keyframe only once in 2 s, and the whole audience gets each. In a large one somebody always wants one, so
+// viewers whose edge has failed would seldom find that request unspent. Where keyframes are frequent, all others therefore wait
+// for the next, apart from a small ration. See journal/rationed-keyframes.md.
+
+const (
+	// Keyframes are frequent if they are no further apart than shortGroup.
+	shortGroup = 2*media.Second + beatTolerance
+	// A routine request follows calmGroups groups of one length, which is about once in 10 s.
+	calmGroups = 4
+	// It goes from routineFrom into a group until the next keyframe is dueAnyway. With a sender that keeps
+	// its beat, a viewer who fails over at any later moment then waits for no more than 1.4 s.
+	routineFrom, dueAnyway = 6 * media.Second / 10, 8 * media.Second / 10
+	// freshenWithin is how soon after a frame a request may go that only shortens a viewer's catching up.
+	freshenWithin = 500 * time.Millisecond
+)
+
+// rhythm is how a layer's keyframes have lately come. The track's writer notes that.
+type rhythm struct {
+	frequent atomic.Bool
+	resting  atomic.Int32 // the groups that must follow evenly before a routine request
+}
+
+// note takes the lengths of the latest group and of the one before, which is zero if there was none.
+func (r *rhythm) note(group, previous media.Position) {
+	r.frequent.Store(group <= shortGroup)
+	if previous != 0 && max(group-previous, previous-group) > beatTolerance {
+		r.resting.Store(calmGroups - 1)
+	} else {
+		r.resting.Store(max(r.resting.Load()-1, 0))
+	}
+}
+
+// onBeat reports whether the layer's keyframes are frequent, and the next is not overdue. If so, it reports whether the ration allows a request.
+func (t *Track) onBeat() (frequent, rationed bool) {
+	key := t.key.Load()
+	if key == nil || !t.rhythm.frequent.Load() {
+		return false, false
+	}
+	age := t.newest.Load().Position - key.Position
+	return age <= shortGroup, t.rhythm.resting.Load() == 0 && age >= routineFrom && t.untilKeyframe() > dueAnyway
+}
+
+// waitsForBeat reports whether the viewer must leave the sender's one request to those who have no picture.
+func (c *Cursor) waitsForBeat(now mono.Time, layer *Track) bool {
+	switch frequent, rationed := layer.onBeat(); {
+	case !frequent:
+		return false
+	case c.track == nil:
+		return !c.begun && c.seen.Age == media.StillPlaying // its last session goes on until then
+	default:
+		return (!rationed || c.store.Troubled.Load()) && c.track.Running(now)
+	}
+}
+
+// Lose notes that the viewer has asked for a keyframe.
+func (c *Cursor) Lose() { c.lost = true }
+
+// LostLayer returns the layer on which to pass that request on, once its turn has come. Otherwise it returns nil.
+func (c *Cursor) LostLayer(now mono.Time) *Track {
+	layer := c.Layer()
+	if !c.lost || layer == nil || c.KeyframeAhead() || c.waitsForBeat(now, layer) {
+		return nil
+	}
+	c.lost = false
+	return layer
+}
+
+// freshen is for a viewer who has a picture, and whom a keyframe would only spare some catching up. It returns the layer if its group is so long that a request is due.
+// The sender cannot be asked again for 2 s, for which a viewer who is failing over would have to wait. So where frames are
+// rare, the request goes just after one, and those 2 s pass while the next is awaited anyway.
+func freshen(now mono.Time, layer *Track, long media.Position) *Track {
+	key, newest := layer.key.Load(), layer.newest.Load()
+	if key != nil && min(newest.Position-key.Position, media.Position(newest.number-key.number)*longestStep) < long {
+		return nil
+	}
+	if now.Sub(newest.arrived) > freshenWithin {
+		return nil
+	}
+	return layer
+}
+
+// KeyframeRequest returns the layer on which the viewer needs a keyframe sooner than one is likely to come, or nil.
+func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
+	target := c.target
+	if target == nil || c.Done() || c.needsNoKeyframe(now, target) || c.tooSoon(now, target) {
+		return nil // as when it was handed over ahead of time
+	}
+	if c.waitsForBeat(now, target) {
+		return nil
+	}
+	if lost := c.LostLayer(now); lost != nil {
+		return lost
+	}
+	if c.hurried {
+		if c.hurried = false; target != c.track {
+			return target
+		}
+	}
+	newest := target.newest.Load().Position
+	switch key := target.key.Load(); {
+	case (!c.begun || c.returning && c.track == nil) && c.placed() && c.openingKey(now, target, c.position) != nil:
+		return freshen(now, target, longestGroup) // it is about to start from the cache
+	case c.track == nil, c.keyStop == keyAwaited && (target.untilKeyframe() <= 0 || target.untilKeyframe() > answerWithin):
+		return target
+	case target != c.track && (!c.track.Running(now) || target.Rate() < c.track.Rate()):
+		return target // the present layer has stopped, or is too much for the link
+	case target != c.track && key != nil && key.number == 0:
+		return target // nothing yet shows that its keyframes are periodic
+	case c.skipping && (key == nil || now.Sub(key.arrived) > longestSkip.Duration()+burst):
+		return target // no sooner, or one thin link would have every viewer sent twice the keyframes
+	case key != nil && newest-key.Position < oldGroup:
+		return nil
+	case target != c.track:
+		return target
+	}
+	if pending := target.at(c.next); pending != nil && c.lag(pending) > maxLag {
+		if since := newest - c.joined; !c.caughtUp && since <= longestCatchUp {
+			return freshen(now, target, longestGroup+since)
+		}
+		return freshen(now, target, oldGroup)
+	}
+	return nil
+}

@@ -1,0 +1,74 @@
+package cache
+
+import (
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/media"
+)
+
+// The viewer asks in every frame, and the sender answers at once and keeps its beat.
+func TestRoutineRequestsGetOnlyARationWhereKeyframesAreFrequent(t *testing.T) {
+	const period = 100
+	layer := &layerPlan{period: period}
+	s := newShow(t, layer)
+	w := s.join(nil)
+	s.run(2*period, w)
+	w.aim(0)
+	requests := 0
+	for s.frame < 32*period {
+		if w.Lose(); w.KeyframeRequest(s.now) != nil {
+			if requests++; s.frame%period < period*3/10 || s.frame%period > period*6/10 {
+				t.Errorf("it asked %v into a group", time.Duration(s.frame%period)*frameTime)
+			}
+			layer.at = s.frame % period
+		}
+		s.run(1, w)
+		layer.at = 0
+	}
+	if requests < 5 || requests > 7 {
+		t.Errorf("it asked %d times in a minute", requests)
+	}
+}
+
+func TestALostPictureIsAskedForOnceAndAtOnceWhereKeyframesAreRare(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 200})
+	w := s.join(nil)
+	s.run(410, w)
+	if w.Lose(); w.LostLayer(s.now) == nil || w.LostLayer(s.now) != nil {
+		t.Error("it did not ask once")
+	}
+}
+
+func TestARequestThatWaitsIsMadeIfTheKeyframeDoesNotCome(t *testing.T) {
+	layer := &layerPlan{period: 100}
+	s := newShow(t, layer)
+	w := s.join(nil)
+	s.run(290, w)
+	w.aim(0)
+	layer.period = 1000
+	for w.Lose(); w.KeyframeRequest(s.now) == nil && s.frame < 400; {
+		s.run(1, w)
+	}
+	if s.frame < 300 || s.frame > 310 {
+		t.Errorf("it asked at frame %d, and the keyframe was due at 300", s.frame)
+	}
+}
+
+func TestOnlyAMoverWithoutAPictureAsksAheadOfAFrequentKeyframe(t *testing.T) {
+	for age, asks := range map[time.Duration]bool{0: true, media.StillPlaying: false} {
+		layer := &layerPlan{period: 100}
+		s := newShow(t, layer)
+		s.run(220)
+		w, asked := s.join(new(uint32(layer.previousSent.Position))), false
+		w.Recall(media.Sighting{Name: s.name, Age: age}, media.Sighting{})
+		for range 70 {
+			s.run(1, w)
+			w.aim(0)
+			asked = asked || w.KeyframeRequest(s.now) != nil
+		}
+		if s.run(20, w); asked != asks || len(w.frames) == 0 {
+			t.Errorf("with an age of %v it asked: %v, and got %d frames", age, asked, len(w.frames))
+		}
+	}
+}
