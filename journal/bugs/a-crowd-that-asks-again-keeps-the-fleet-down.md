@@ -17,6 +17,8 @@ Found by: `scale/breadth` with 400,000 viewers on 46529776, traced by a model te
 A first form began after 5 s, and left fewer offers in an outage of 20 s than `TestSilentDoorsAreSoonAskedLessOften` requires.
 Senders keep their pace, since an audience waits for each. So this does nothing for [a crowd of senders](senders-crowd-stalls-origins.md).
 
-**Cost.** A viewer whose own network drops everything for 30 s or more can take about 12 s to return after that, where it took 2.5 to 4 s. A zone with one edge and a relay no longer offers that relay's door, so its viewers are seated abroad while the edge's door is down.
+We first spared the tree in small zones too. Their viewers then had no other door at home, and those of `home-after-a-lost-zone` made three offers where two are allowed, in 10 of 16 seeds. So a zone with edges but under four such doors still lists its own relays and origins, to its own viewers only.
+
+**Cost.** A viewer whose own network drops everything for 30 s or more can take about 12 s to return after that, where it took 2.5 to 4 s.
 
 **Tests.** The last cases of `web/test/retry.json`, for both clients, and `TestACrowdIsSentToTheTreeOnlyWhereNoOtherDoorsWillDo`. Three older cases now describe a sender, with the same times.

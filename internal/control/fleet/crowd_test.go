@@ -8,13 +8,15 @@ import (
 )
 
 func TestACrowdIsSentToTheTreeOnlyWhereNoOtherDoorsWillDo(t *testing.T) {
-	// Each node is ROLE@ZONE, and has no door if a minus follows.
+	// Each node is ROLE@ZONE, and has no door if a minus follows. The viewer is in zone a.
 	for _, c := range []struct{ nodes, want string }{
 		{"origin@o relay@r edge@a edge@b edge@c edge@d", "edge edge edge edge"},
-		{"origin@a relay@b packager@p edge@a edge@b edge@c edge@c", "edge edge edge edge"},
+		{"origin@b relay@b packager@p edge@a edge@b edge@c edge@c", "edge edge edge edge"},
+		{"origin@a relay@a edge@b edge@b edge@c edge@c", "edge edge edge edge"},
+		{"origin@b relay@a edge@a edge@b edge@c edge@c", "edge edge edge edge relay"},
 		{"origin@o relay@r door@a door@b edge@a- edge@b-", "door door"},
 		{"origin@o relay@r edge@a edge@b edge@c", "edge edge edge origin relay"},
-		{"origin@o relay@b edge@b- edge@a edge@a edge@a edge@a", "edge edge edge edge relay"},
+		{"origin@o relay@a edge@a- edge@b edge@b edge@b edge@b", "edge edge edge edge relay"},
 	} {
 		var members []Member
 		for i, node := range strings.Fields(c.nodes) {
@@ -25,16 +27,13 @@ func TestACrowdIsSentToTheTreeOnlyWhereNoOtherDoorsWillDo(t *testing.T) {
 			}
 			members = append(members, member)
 		}
-		view := newView(members, nil)
-		for _, from := range members {
-			var roles []string
-			near, far := view.SampleDoors(DoorKind{Crowd: true}, from.Zone, len(members))
-			for _, door := range append(near, far...) {
-				roles = append(roles, string(door.Roles[0]))
-			}
-			if slices.Sort(roles); strings.Join(roles, " ") != c.want {
-				t.Errorf("among %s, a viewer at %s is told of %v", c.nodes, from.Name, roles)
-			}
+		var roles []string
+		near, far := newView(members, nil).SampleDoors(DoorKind{Crowd: true}, "a", len(members))
+		for _, door := range append(near, far...) {
+			roles = append(roles, string(door.Roles[0]))
+		}
+		if slices.Sort(roles); strings.Join(roles, " ") != c.want {
+			t.Errorf("among %s, it is told of %v", c.nodes, roles)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // enoughDoors is how many edges with doors a zone needs for its origins and relays to be spared, and a fleet for them
-// to be spared viewers. A crowd of moving viewers takes processor time, and many edges depend on theirs.
+// to be spared the viewers of other zones. A crowd of moving viewers takes processor time, and many edges depend on theirs.
 const enoughDoors = 4
 
 // enoughDedicatedDoors is how many nodes of the role Door it needs for all others to be spared.
@@ -74,7 +74,7 @@ func newView(alive, absent []Member) *View {
 		v.doors[kind] = doorsByZone(alive, kind)
 		zones := maps.Clone(v.doors[kind])
 		kind.Crowd = true
-		v.doors[kind] = v.spareTheTree(zones)
+		v.doors[kind] = spareTheTree(zones)
 	}
 	return v
 }
@@ -100,8 +100,7 @@ func doorsByZone(members []Member, kind DoorKind) map[string][]Member {
 }
 
 // spareTheTree leaves only the doors that are meant for crowds, if the fleet has enough of those in any zones.
-// A zone whose edges could be reached by no other door keeps its own.
-func (v *View) spareTheTree(zones map[string][]Member) map[string][]Member {
+func spareTheTree(zones map[string][]Member) map[string][]Member {
 	var dedicated, others int
 	for _, doors := range zones {
 		for _, door := range doors {
@@ -116,10 +115,7 @@ func (v *View) spareTheTree(zones map[string][]Member) map[string][]Member {
 		return zones
 	}
 	for zone, doors := range zones {
-		doors = slices.DeleteFunc(slices.Clone(doors), func(m Member) bool { return !m.TakesCrowds() })
-		if len(doors) > 0 || len(v.InZone(Edge, zone)) == 0 {
-			zones[zone] = doors
-		}
+		zones[zone] = slices.DeleteFunc(slices.Clone(doors), func(m Member) bool { return !m.TakesCrowds() })
 	}
 	return zones
 }
@@ -155,6 +151,9 @@ func (v *View) SampleDoors(kind DoorKind, zone string, n int) (near, far []Membe
 		if other != zone {
 			far = append(far, Sample(doors, n)...)
 		}
+	}
+	if len(v.InZone(Edge, zone)) > 0 {
+		kind.Crowd = false // the viewers of a zone with few doors need all of them to stay there
 	}
 	return Sample(v.doors[kind][zone], n), Sample(far, n)
 }
