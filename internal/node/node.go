@@ -24,7 +24,6 @@ import (
 	"spillway.example/spillway/internal/control/jwks"
 	"spillway.example/spillway/internal/control/messages"
 	"spillway.example/spillway/internal/control/protocol"
-	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/screens"
@@ -64,7 +63,7 @@ type Node struct {
 	tokenKeys   *jwks.Set // nil without --token-keys
 	messages    *messages.Service
 	signOffs    *signoffs.Book
-	savedOrders *replica.Set[orders.Order]
+	savedOrders orders.Saved
 	tls         *tls.Config      // the door's; nil without HTTPS
 	relay       *turnrelay.Relay // nil unless the door has one
 	webhooks    *webhook.Service // nil unless it is an origin

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/orders"
 	"spillway.example/spillway/internal/packager"
@@ -12,7 +11,7 @@ import (
 
 // readOrders comes before the roles start, so that a packager records nothing that it was told not to.
 func (n *Node) readOrders() (err error) {
-	if n.savedOrders, err = replica.OpenOrBegin(n.plan.statePath("orders.log"), orders.Rules); err != nil {
+	if n.savedOrders, err = orders.OpenSaved(n.plan.statePath("orders.log"), n.plan.statePath("order-history.log")); err != nil {
 		n.log.Warn("the operators' orders are copied anew from the other nodes", "error", err)
 	}
 	n.closeState(n.savedOrders.Close)
@@ -36,11 +35,13 @@ func (n *Node) followOrders() *orders.Book {
 }
 
 // obey passes all orders on to the roles that the node has so far.
-func (n *Node) obey(all []orders.Order) {
-	priorities, recordings := map[media.StreamID]int{}, map[string]packager.Order{}
-	for _, order := range all {
+func (n *Node) obey() {
+	priorities, recordings := map[media.StreamID]int{}, map[string][]packager.Order{}
+	for _, order := range n.savedOrders.All() {
 		if order.Stream == "" {
-			recordings[order.Broadcast] = packager.Order{Record: order.Record, Withdrawn: order.Withdrawn, At: time.UnixMilli(order.Stamp)}
+			for _, change := range n.savedOrders.Changes(order) {
+				recordings[order.Broadcast] = append(recordings[order.Broadcast], packager.Order{Record: change.Record, Withdrawn: change.Withdrawn, At: time.UnixMilli(change.Stamp)})
+			}
 		} else if !order.Withdrawn {
 			priorities[media.StreamID{Broadcast: order.Broadcast, Stream: order.Stream}] = order.Priority
 		}

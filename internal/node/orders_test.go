@@ -202,7 +202,7 @@ func TestARecordingStartsAndStopsWhileItsStreamIsLive(t *testing.T) {
 				wantRecorded := func(want time.Duration, runs int) {
 					t.Helper()
 					var decoder hlstest.Decoder
-					for _, segment := range hlstest.Parse(c.expect(c.getHLS(n, "recorded-video0.m3u8"), 200, "").body).Segments {
+					for _, segment := range hlstest.Parse(c.expect(c.getHLS(n, "recorded-video0.m3u8?stills=0"), 200, "").body).Segments {
 						if !segment.Gap {
 							decoder.Play(t, []byte(c.expect(c.getHLS(n, segment.URI), 200, "").body))
 						}

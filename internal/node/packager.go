@@ -75,7 +75,7 @@ func (n *Node) newPackager() (err error) {
 		return err
 	}
 	n.onClose(n.packager.Close)
-	n.obey(n.savedOrders.All())
+	n.obey()
 	return nil
 }
 

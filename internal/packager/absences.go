@@ -13,13 +13,28 @@ import (
 	"spillway.example/spillway/internal/packager/recording"
 )
 
+const (
+	// accountAfter is how long the tree may take to tell a packager that it feeds again of what that has missed.
+	accountAfter = 10 * time.Second
+	// explainWithin is how long the tree may take to name a live stream's earlier publications. A parent of release 0.8.0 never does.
+	explainWithin = 20 * time.Second
+)
+
 // absences sets what the tree says of the recorded streams against what the packager has had. It belongs to the packager's goroutine.
 type absences struct {
-	startedAt time.Time
-	forgotten time.Time // the latest frame of the streams that had no longer holds
-	had       map[media.StreamID]reach
+	startedAt       time.Time
+	fedSince, fedAt time.Time // the first and the latest tick of the present run in which the tree has fed the packager
+	forgotten       time.Time // the latest frame of the streams that had no longer holds
+	had             map[media.StreamID]reach
 	// pending has the gaps of live streams, which wait until the segments before them have been closed.
 	pending map[media.StreamID][]feed.Gap
+	// unexplained has the time before a live publication, of which the tree has said only that the stream was on air at its end.
+	unexplained map[media.StreamID]unexplained
+}
+
+type unexplained struct {
+	recording.Absence
+	until time.Time // when all of it counts as time on air
 }
 
 // reach is how far a stream is accounted for.
@@ -64,7 +79,10 @@ func (p *Packager) Missed(id media.StreamID, gap feed.Gap) {
 }
 
 func (p *Packager) noteGap(id media.StreamID, gap feed.Gap, live bool) {
-	if !p.records(id) {
+	if p.recorder == nil {
+		return
+	}
+	if p.explain(id, gap); gap.Kind == feed.Preceded {
 		return
 	}
 	if p.absences.pending == nil {
@@ -79,9 +97,6 @@ func (p *Packager) noteGap(id media.StreamID, gap feed.Gap, live bool) {
 
 // settleAbsences passes a stream's gaps on to the recorder, and reports whether its end is lost. The frame, if there is one, is the first after them.
 func (p *Packager) settleAbsences(id media.StreamID, frame *media.Frame) (lostEnd bool) {
-	if !p.records(id) {
-		return false
-	}
 	a := &p.absences
 	gaps := a.pending[id]
 	delete(a.pending, id)
@@ -91,43 +106,122 @@ func (p *Packager) settleAbsences(id media.StreamID, frame *media.Frame) (lostEn
 		isMeasured := slices.ContainsFunc(gaps, func(other feed.Gap) bool {
 			return other.Kind == feed.Reached && other.Position > a.had[id].position-recording.InFlight
 		})
-		if gap.Kind == feed.LostEnd && !isMeasured {
+		if gap.Kind != feed.LostEnd {
+			p.measure(id, gap, frame, endUnseen)
+		} else if !isMeasured && p.records(id) {
 			lostEnd = true
 			p.recorder.NoteAbsence(id, recording.Absence{Kind: recording.LostEnd})
-		} else if absence, matters := p.absenceOf(id, gap, frame, endUnseen); matters {
-			p.recorder.NoteAbsence(id, absence)
 		}
 	}
-	if frame != nil {
+	if frame != nil && p.records(id) {
 		a.reach(id, frame.Position)
 	}
 	return lostEnd
 }
 
-// absenceOf reports false for a gap that the packager has accounted for, or that lies before it had to record.
-func (p *Packager) absenceOf(id media.StreamID, gap feed.Gap, frame *media.Frame, endUnseen bool) (_ recording.Absence, matters bool) {
+// measure tells the recorder of a gap, unless the packager has accounted for that or none of it was wanted.
+func (p *Packager) measure(id media.StreamID, gap feed.Gap, frame *media.Frame, endUnseen bool) {
 	a, at := &p.absences, time.Now().Add(gap.At.Sub(mono.Now()))
 	positionAt := func(other time.Time) media.Position { return gap.Position + media.Ticks(other.Sub(at)) }
-	since, had := p.recorder.Since(), a.had[id].position
+	had := a.had[id].position
+	since, isNew := p.recorder.Since()
 	if a.forgotten.After(since) && had == 0 {
-		since = a.forgotten
-	}
-	if ordered := p.order(id.Broadcast).At; ordered.After(since) {
-		since = ordered
+		since, isNew = a.forgotten, false
 	}
 	absence := recording.Absence{WhileDown: at.Before(a.startedAt), Ahead: media.Ticks(hls.Time(gap.Position).Sub(at))}
+	var began time.Time
 	switch {
-	case at.Before(since):
 	case gap.Kind == feed.LostStart && frame != nil:
-		absence.Kind, absence.Publication, absence.From, absence.To = recording.LostStart, frame.Publication.Name, gap.Position, frame.Position
+		began, absence.Kind, absence.Publication, absence.To = at, recording.LostStart, frame.Publication.Name, frame.Position
 		absence.Unseen = mono.Now().Sub(gap.At) > feed.StaleAfter
-		return absence, true
+		absence.AtKeyframe = frame.Track != media.Audio && p.order(id.Broadcast).At.After(a.startedAt)
 	case gap.Kind == feed.Reached && (gap.Position > had+recording.InFlight || endUnseen && gap.Position > had):
-		absence.Kind, absence.From, absence.To, absence.Unseen = recording.Reached, had, gap.Position, endUnseen
 		// An epoch's number is the time at which its publication began.
-		absence.Began = positionAt(slices.MaxFunc([]time.Time{since, time.UnixMilli(gap.Epoch.Number)}, time.Time.Compare))
-		a.reach(id, gap.Position)
-		return absence, true
+		began, absence.Kind, absence.From, absence.To, absence.Unseen = time.UnixMilli(gap.Epoch.Number), recording.Reached, had, gap.Position, endUnseen
+	default:
+		return
 	}
-	return absence, false
+	ended := at.Add((absence.To - gap.Position).Duration())
+	periods := p.wanted(id.Broadcast)
+	isWanted := func(from, to time.Time) bool {
+		return slices.ContainsFunc(periods, func(p recording.Period) bool { return p.Touches(from, to) })
+	}
+	// A new directory begins with a stream's first frame here. Only a store can show that more was meant to be there.
+	if isNew && began.Before(since) && (ended.Before(since) || gap.Kind == feed.LostStart && isWanted(since, since.Add(1))) {
+		if a.reach(id, absence.To); began.Unix() > 0 && isWanted(began, ended) {
+			p.recorder.CheckStore(id, positionAt(began), absence.To, absence.Ahead)
+		}
+		return
+	}
+	absence.Began = positionAt(slices.MaxFunc([]time.Time{since, began}, time.Time.Compare))
+	if gap.Kind == feed.LostStart {
+		if absence.From = absence.Began; !p.records(id) { // no segment will follow for now
+			absence.Kind, absence.From, p.streams[id].take.skipped.From = recording.Reached, had, absence.Began
+		}
+	}
+	// An open take may have been cut short before the gap's publication began.
+	if ended.Before(since) || !isWanted(since, ended) {
+		return
+	}
+	if a.reach(id, absence.To); gap.Kind == feed.Reached && gap.Epoch.Number == 0 {
+		p.awaitExplanation(id, absence)
+		absence.Began = absence.To
+	}
+	p.recorder.NoteAbsence(id, absence)
+}
+
+func (p *Packager) awaitExplanation(id media.StreamID, absence recording.Absence) {
+	a := &p.absences
+	if a.unexplained == nil {
+		a.unexplained = map[media.StreamID]unexplained{}
+	}
+	if earlier, waits := a.unexplained[id]; waits {
+		absence.From, absence.Began = earlier.From, earlier.Began
+	}
+	a.unexplained[id] = unexplained{absence, time.Now().Add(explainWithin)}
+}
+
+// explain tells the recorder of a publication that lies in a stream's unexplained time.
+func (p *Packager) explain(id media.StreamID, gap feed.Gap) {
+	rest, waits := p.absences.unexplained[id]
+	if !waits || gap.Epoch.Number == 0 || gap.Position <= max(rest.From, rest.Began) || gap.Position > rest.To+recording.InFlight {
+		return
+	}
+	at, absence := time.Now().Add(gap.At.Sub(mono.Now())), rest.Absence
+	absence.Began, absence.To = max(rest.Began, gap.Position+media.Ticks(time.UnixMilli(gap.Epoch.Number).Sub(at))), gap.Position
+	p.recorder.NoteAbsence(id, absence)
+	rest.From = gap.Position
+	if p.absences.unexplained[id] = rest; rest.From >= rest.To-recording.InFlight {
+		delete(p.absences.unexplained, id)
+	}
+}
+
+// noteSkipped tells the recorder what was left out of a stream that is to be recorded now. The order may have been given long before it came.
+func (p *Packager) noteSkipped(id media.StreamID, s *stream) {
+	if t := &s.take; t.skipped.To != 0 {
+		t.skipped.Ahead = s.state.Ahead()
+		p.recorder.NoteAbsence(id, t.skipped)
+		t.skipped = recording.Absence{}
+	}
+}
+
+// account runs at each tick. The next run of the packager answers for the time after the last in which this one was fed.
+func (p *Packager) account() {
+	a, now := &p.absences, time.Now()
+	for id, rest := range a.unexplained {
+		if now.After(rest.until) {
+			p.recorder.NoteAbsence(id, rest.Absence)
+			delete(a.unexplained, id)
+		}
+	}
+	if p.recorder == nil || !p.tree.Ready() || len(a.unexplained) > 0 {
+		return
+	}
+	if now.Sub(a.fedAt) > 2*compareEvery+time.Second {
+		a.fedSince = now
+	}
+	if a.fedAt = now; now.Sub(a.fedSince) >= accountAfter {
+		p.recorder.Account()
+		p.accounted.Store(true)
+	}
 }

@@ -7,31 +7,39 @@ import (
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hls"
+	"spillway.example/spillway/internal/packager/recording"
 )
 
 // An operator can start and stop a broadcast's recording while its streams are live. What lies between a stop and a start counts as a pause, and not as a loss.
 
-// stopTakes is how long the segments that were open at a stop may take to close, with those of the AAC.
-const stopTakes = 5 * time.Second
+const (
+	// stopTakes is how long the segments that were open at a stop may take to close, with those of the AAC.
+	stopTakes = 5 * time.Second
+	// maxOverrun is how far a recording goes on, if by the packager's clock the stream has yet to reach its stop.
+	maxOverrun = 3 * media.Second / 2
+)
 
-// Order is an operator's latest word on a broadcast's recording.
+// Order is an operator's word on a broadcast's recording.
 type Order struct {
 	Record    bool
 	Withdrawn bool // the packager's patterns decide again
 	At        time.Time
 }
 
-// Obey replaces the orders, which are by broadcast. Nobody may change the map afterwards.
-func (p *Packager) Obey(orders map[string]Order) { p.orders.Store(&orders) }
+// Obey replaces the orders. Each broadcast has those that changed anything, oldest first. Nobody may change the map afterwards.
+func (p *Packager) Obey(orders map[string][]Order) { p.orders.Store(&orders) }
 
 // order says whether a broadcast is to be recorded, and since when an order has said so.
-func (p *Packager) order(broadcast string) (order Order) {
-	order.Withdrawn = true
-	if orders := p.orders.Load(); orders != nil {
-		if given, found := (*orders)[broadcast]; found {
-			order = given
-		}
+func (p *Packager) order(broadcast string) Order {
+	order := Order{Withdrawn: true}
+	if orders := p.orders.Load(); orders != nil && len((*orders)[broadcast]) > 0 {
+		order = (*orders)[broadcast][len((*orders)[broadcast])-1]
 	}
+	return p.resolve(broadcast, order)
+}
+
+// resolve has an order say whether this packager is to record.
+func (p *Packager) resolve(broadcast string, order Order) Order {
 	if order.Withdrawn {
 		order.Record = len(p.config.RecordOnly) == 0 || slices.ContainsFunc(p.config.RecordOnly, func(pattern string) bool {
 			matches, _ := path.Match(pattern, broadcast) // the node has checked the pattern
@@ -40,6 +48,23 @@ func (p *Packager) order(broadcast string) (order Order) {
 	}
 	order.Record = order.Record && p.recorder != nil
 	return order
+}
+
+// wanted returns the periods in which the packager was to record a broadcast.
+func (p *Packager) wanted(broadcast string) (periods []recording.Period) {
+	all, records := []Order{{Withdrawn: true}}, false
+	if orders := p.orders.Load(); orders != nil {
+		all = append(all, (*orders)[broadcast]...)
+	}
+	for _, order := range all {
+		if order = p.resolve(broadcast, order); order.Record && !records {
+			periods = append(periods, recording.Period{From: order.At})
+		} else if !order.Record && records {
+			periods[len(periods)-1].To = order.At
+		}
+		records = order.Record
+	}
+	return periods
 }
 
 // records reports whether the recorder is to get a stream's segments, which it does for a moment after a stop.
@@ -65,8 +90,16 @@ func (p *Packager) Ordered() (ordered map[string]bool) {
 }
 
 // orderedStreams lists those that the packager must subscribe to for the sake of an order.
+// Only a stream's frames show when it began, so those are among them whose recording was stopped while the packager was away.
 func (p *Packager) orderedStreams() []media.StreamID {
-	return slices.DeleteFunc(p.known(), func(id media.StreamID) bool { return p.order(id.Broadcast).At.IsZero() || !p.records(id) })
+	return slices.DeleteFunc(p.known(), func(id media.StreamID) bool {
+		at := p.order(id.Broadcast).At
+		if at.IsZero() || p.recorder == nil {
+			return true
+		}
+		since, _ := p.recorder.Since()
+		return !p.records(id) && (p.accounted.Load() || at.Before(since))
+	})
 }
 
 // known lists the live streams, of which the packager may not have all. It returns none while there are no orders.
@@ -81,29 +114,36 @@ func (p *Packager) known() []media.StreamID {
 	return streams
 }
 
-// followOrder takes a stream's closed segments, and returns those that belong in its recording.
-func (p *Packager) followOrder(id media.StreamID, s *stream, closed []*hls.Segment) []*hls.Segment {
+// followOrder takes a stream's closed segments and its latest frame, and returns what belongs in its recording.
+func (p *Packager) followOrder(id media.StreamID, s *stream, closed []*hls.Segment, frame *media.Frame) (wanted []*hls.Segment) {
 	t, order := &s.take, p.order(id.Broadcast)
 	switch {
 	case order.Record:
-		// In a fleet with many streams, one may come to the packager only because of the order.
-		if t.lacksSome || !t.open.Load() && time.Since(order.At) < stopTakes {
-			p.recorder.Resume(id)
-		}
+		p.noteSkipped(id, s)
 		t.open.Store(true)
-		t.lacksSome, t.stopAt = false, 0
+		t.stopAt = 0
 		return closed
 	case !t.open.Load():
-		t.lacksSome = p.recorder != nil
+		t.skip(frame)
 		return nil
 	case t.stopAt == 0:
-		t.stopAt, t.stoppedAt = s.frame.Position, time.Now()
-	case time.Since(t.stoppedAt) > stopTakes:
-		p.recorder.End(id, true)
-		t.open.Store(false)
+		t.stopAt = min(max(recording.PositionAt(order.At)+s.state.Ahead(), frame.Position), frame.Position+maxOverrun)
+		t.overAt, t.lostAtStop = time.Time{}, frame.AfterLoss
+	case t.overAt.IsZero() && frame.Position >= t.stopAt:
+		t.overAt = time.Now()
+	case !t.overAt.IsZero() && time.Since(t.overAt) > stopTakes:
+		if t.open.Store(false); t.lostAtStop {
+			t.stopAt = 0
+		}
+		p.recorder.Stop(id, t.stopAt)
+		return nil
 	}
-	wanted := slices.DeleteFunc(slices.Clone(closed), func(segment *hls.Segment) bool { return !t.open.Load() || !hls.BeginsBy(segment, t.stopAt) })
-	if t.lacksSome = t.lacksSome || len(wanted) < len(closed); len(wanted) > 0 { // what is complete only with the others must not be promised
+	for _, segment := range closed {
+		if part := recording.Until(segment, t.stopAt); part != nil {
+			wanted = append(wanted, part)
+		}
+	}
+	if len(wanted) > 0 { // what is complete only with the others must not be promised
 		last := *wanted[len(wanted)-1]
 		last.Settled, wanted[len(wanted)-1] = min(last.Settled, t.stopAt), &last
 	}

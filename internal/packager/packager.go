@@ -72,11 +72,12 @@ type Packager struct {
 	others   *otherRecorders
 	keys     keys
 
-	absences absences
-	held     heldWork
-	orders   atomic.Pointer[map[string]Order]
-	started  atomic.Bool   // it has its tree
-	drawing  chan struct{} // full while a picture is being made
+	absences  absences
+	held      heldWork
+	orders    atomic.Pointer[map[string][]Order]
+	started   atomic.Bool   // it has its tree
+	accounted atomic.Bool   // it has been told of what was on air before it started
+	drawing   chan struct{} // full while a picture is being made
 
 	inbox    mailbox.Box[func()]
 	room     inboxLimit
@@ -105,6 +106,7 @@ func New(config Config) (p *Packager, err error) {
 			return nil, fmt.Errorf("--record: %w", err)
 		}
 		p.archive = newArchive(config.Log)
+		p.recorder.Follow(p.wanted)
 	}
 	compare.Handle(config.Calls, p.answerComparison)
 	shareDemand.Handle(config.Calls, p.takeDemand)
@@ -138,6 +140,7 @@ func (p *Packager) run(ctx context.Context) {
 		case <-ticks:
 			p.forgetExpired()
 			p.endings.review(p.tree)
+			p.account()
 			p.followFleet(ctx)
 			for _, s := range p.streams {
 				s.announce(func(state *hls.Stream) bool { return state.Tick(mono.Now()) || !state.Live() }) // its playlists may have ended by now
@@ -251,12 +254,12 @@ func (p *Packager) end(id media.StreamID, byTree bool) {
 
 // record passes on the segments that a stream has closed, if it is recorded.
 func (p *Packager) record(id media.StreamID, s *stream) {
-	closed := s.closed
+	closed, frame := s.closed, s.frame
 	if s.closed = nil; p.held.holds() || p.records(id) {
 		s.update(func(state *hls.Stream) { closed = state.Settle(closed, p.encoders[id].awaited()) })
 	}
 	p.held.do(func() {
-		for _, segment := range p.followOrder(id, s, closed) {
+		for _, segment := range p.followOrder(id, s, closed, frame) {
 			p.recorder.Add(id, segment)
 		}
 	})

@@ -9,6 +9,7 @@ import (
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/hls"
+	"spillway.example/spillway/internal/packager/recording"
 )
 
 // stream shares an hls.Stream between the packager's goroutine, which alone adds frames, the other packagers' calls and the requests.
@@ -28,10 +29,19 @@ type stream struct {
 
 // take is how far a stream's recording has followed the orders.
 type take struct {
-	open      atomic.Bool    // the recorder gets its segments. Other goroutines may read this
-	lacksSome bool           // it has not had all since the last that it got
-	stopAt    media.Position // zero unless the recording is about to stop
-	stoppedAt time.Time
+	open       atomic.Bool       // the recorder gets its segments. Other goroutines may read this
+	stopAt     media.Position    // zero unless the recording is about to stop
+	overAt     time.Time         // when the stream reached that; zero until it has
+	lostAtStop bool              // frames were lost just before the order was heard
+	skipped    recording.Absence // what has been left out of the latest publication, in case an order to start is late
+}
+
+// skip notes a frame that is not recorded.
+func (t *take) skip(frame *media.Frame) {
+	if t.skipped.Publication != frame.Publication.Name {
+		t.skipped = recording.Absence{Kind: recording.LostStart, Publication: frame.Publication.Name, From: frame.Position}
+	}
+	t.skipped.To = frame.Position
 }
 
 func newStream() *stream {

@@ -22,7 +22,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock Pion viewer can take over 3 s to start on a link that loses much](pion-starts-late-on-a-lossy-link.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
-- [A recording stops up to 4 s after its order](recording-stops-late.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
@@ -497,6 +496,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A restart of the only origin loses the peak](only-origin-loses-the-peak.md)
 - [A viewer who is sent to an open group of H.265 sees damaged pictures](open-group-resets-nothing.md)
 - [A sender's opening keyframe was thrown away](opening-keyframe-dropped.md)
+- [Orders to start, repeat or stop a recording hid its holes](orders-hide-holes.md)
 - [A full origin closed a whole crowd of senders, though some fitted](origin-closes-too-many.md)
 - [An origin lost frames from 32 senders, with cores idle](origin-collapses.md)
 - [An origin that missed a message kept the old one as the latest](origin-missed-a-message.md)
@@ -557,6 +557,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stock sender that kept reconnecting kept the others at an origin that nobody heard](reconnecting-sender-keeps-others-unseen.md)
 - [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
 - [A live copy, a read-only start and a hanging disk](recorder-and-untried-disks.md)
+- [A recording stops up to 4 s after its order](recording-stops-late.md)
 - [A refusal ended more than its own offer](refusal-ends-session.md)
 - [Newcomers are refused while the only other edge takes sessions over](refusals-during-a-takeover.md)
 - [Refused offers over HTTP/2 evicted good requests](refused-http2-bodies.md)

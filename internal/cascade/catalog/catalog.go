@@ -26,6 +26,8 @@ const (
 	recordsPerRound = 8
 	// claimLife is how long word of a waiting sender counts. It outlasts a few lost beats.
 	claimLife = 500 * time.Millisecond
+	// maxEarlier is how many of a stream's earlier publications a record tells apart.
+	maxEarlier = 8
 	// useLife is how long a record is kept in any case after it was last used. It outlasts every ask, claim and bid.
 	useLife = 5 * time.Second
 )
@@ -42,6 +44,9 @@ type Record struct {
 
 	Carried   Span      // the last publication that this node carried
 	ClaimedAt mono.Time // when the node last heard of a sender that is waiting to go on air
+
+	earlier   []ending   // by epoch
+	reachedIn wire.Epoch // the highest that was known when Position was last noted
 
 	changedAt mono.Time // when the parents last had to be told
 	untold    bool      // no round has told them yet
@@ -62,7 +67,9 @@ func (r *Record) Hear(now, sentAt mono.Time, heard *wire.Heard) {
 	if cmp.Or(heard.Epoch.Compare(r.Epoch), cmp.Compare(heard.Cutoff, r.Cutoff)) > 0 {
 		r.Epoch, r.Cutoff, r.changedAt, r.untold = heard.Epoch, heard.Cutoff, now, true
 	}
-	r.Reach(sentAt.Add(-heard.Age), heard.Position)
+	if r.Reach(sentAt.Add(-heard.Age), heard.Position); heard.Epoch.Compare(r.Epoch) < 0 && heard.Position < r.Position {
+		r.remember(ending{heard.Epoch, heard.Position, sentAt.Add(-heard.Age)})
+	}
 }
 
 // HearOffer is Hear for a publication that a parent offers. If that is out of date, the parents are told.
@@ -85,6 +92,10 @@ func (r *Record) Heard(now mono.Time) wire.Heard {
 // Reach notes a position that seems to have been live at the given time. The message may have waited in a socket through
 // a pause, so the position is dated no later than the timeline can have got there. A sender may run a sixteenth slow.
 func (r *Record) Reach(at mono.Time, position media.Position) {
+	if r.reachedIn != r.Epoch {
+		r.remember(ending{r.reachedIn, r.Position, r.PositionAt})
+		r.reachedIn = r.Epoch
+	}
 	if position <= r.Position {
 		return
 	}
@@ -93,6 +104,38 @@ func (r *Record) Reach(at mono.Time, position media.Position) {
 		at = r.PositionAt.Add(longest.Duration())
 	}
 	r.Position, r.PositionAt = position, at
+}
+
+// ending is how far a publication is known to have got.
+type ending struct {
+	epoch    wire.Epoch
+	position media.Position
+	at       mono.Time
+}
+
+// remember notes an earlier publication. Of too many, the oldest two become one, so that no time on air is forgotten.
+func (r *Record) remember(e ending) {
+	i, known := slices.BinarySearchFunc(r.earlier, e, func(a, b ending) int { return a.epoch.Compare(b.epoch) })
+	switch {
+	case e.position == 0 || e.epoch == wire.Epoch{}:
+	case !known:
+		if r.earlier = slices.Insert(r.earlier, i, e); len(r.earlier) > maxEarlier {
+			if r.earlier[1].epoch = r.earlier[0].epoch; r.earlier[1].position < r.earlier[0].position {
+				r.earlier[1] = r.earlier[0]
+			}
+			r.earlier = slices.Delete(r.earlier, 0, 1)
+		}
+	case e.position > r.earlier[i].position:
+		r.earlier[i] = e
+	}
+}
+
+// AppendEarlier describes the publications before the latest to a recorder, oldest first.
+func (r *Record) AppendEarlier(past []wire.Heard, now mono.Time) []wire.Heard {
+	for _, e := range r.earlier {
+		past = append(past, wire.Heard{Stream: r.Stream, Epoch: e.epoch, Position: e.position, Age: now.Sub(e.at)})
+	}
+	return past
 }
 
 // Overtakes reports whether a publication is out of date: a higher epoch exists,

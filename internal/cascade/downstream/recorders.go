@@ -38,7 +38,8 @@ func (d *Children) nameMatching(now mono.Time, c *child, since mono.Time) {
 	}
 }
 
-// pastFor returns a round's share of the streams that a child records, and that are off the air. No offer tells of those.
+// pastFor returns a round's share of the publications that are off the air, for a child that records. No offer tells of those.
+// An order may have asked for any of them, so the patterns do not matter.
 func (d *Children) pastFor(now mono.Time, child *recorder) (past []wire.Heard) {
 	records := d.feeds.Catalog.Records()
 	if child.patterns.Empty() {
@@ -46,9 +47,9 @@ func (d *Children) pastFor(now mono.Time, child *recorder) (past []wire.Heard) {
 	} else if child.turn >= len(records) && now.Sub(child.turnedAt) >= pastEvery {
 		child.turn, child.turnedAt = 0, now
 	}
-	for end := min(child.turn+pastPerRound, len(records)); child.turn < end; child.turn++ {
+	for end := min(child.turn+pastPerRound, len(records)); child.turn < end && len(past) < pastPerRound; child.turn++ {
 		r := records[child.turn]
-		if r.Position > 0 && now.Sub(r.PositionAt) > pastAfter && !d.feeds.Of(r).Live() && child.patterns.Match(r.Stream) {
+		if past = r.AppendEarlier(past, now); r.Position > 0 && now.Sub(r.PositionAt) > pastAfter && !d.feeds.Of(r).Live() {
 			past = append(past, r.Heard(now))
 		}
 	}

@@ -31,6 +31,8 @@ const (
 	LostEnd
 	// Reached says how far the stream's earlier publications got. The sink knows whether it has had that much.
 	Reached
+	// Preceded says how far one got that came before the publication which is live.
+	Preceded
 )
 
 // noteMissedAtChange is called before an edge adopts a publication at chunk first.
@@ -59,13 +61,15 @@ func (s *Set) noteMissedEnd(f *Feed) {
 	}
 }
 
-// TakePast takes what a parent said at sentAt of a stream that has had no frames for a while. A relay remembers it for its own children.
+// TakePast takes what a parent said at sentAt of a publication that has had no frames for a while. A relay remembers it for its own children.
 func (s *Set) TakePast(now, sentAt mono.Time, past *wire.Heard) {
 	switch f := s.Of(s.Catalog.Find(past.Stream)); {
 	case s.sink == nil:
 		s.Catalog.Hear(now, sentAt, past)
 	case !f.Live() || f.bare:
 		s.noteMissed(past.Stream, Gap{Kind: Reached, Position: past.Position, At: sentAt.Add(-past.Age), Epoch: past.Epoch})
+	case past.Epoch != f.Record.Carried.Epoch:
+		s.noteMissed(past.Stream, Gap{Kind: Preceded, Position: past.Position, At: sentAt.Add(-past.Age), Epoch: past.Epoch})
 	}
 }
 

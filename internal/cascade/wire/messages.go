@@ -75,7 +75,7 @@ type Beat struct {
 	Reached      []Reached // only from a relay
 	Loads        []Load
 	Totals       signal.Totals // of the whole fleet, if that is large
-	Past         []Heard       // some of the streams that match the child's Patterns, and have had no frames for a while
+	Past         []Heard       // for a child with Patterns: some of the publications that have had no frames for a while, each stream's oldest first
 }
 
 func (*Beat) tag() byte { return tagBeat }

@@ -23,7 +23,7 @@ type Demand struct {
 	Wants   []media.StreamID // these and the next two travel as items
 	Resumes []Resume
 	// Patterns, as for path.Match, cover the broadcasts that are recorded at the child or below it.
-	// It wants each of their streams from its start, and word of those that are past.
+	// It wants each of their streams from its start, and word of all publications that are past.
 	Patterns []string
 }
 

@@ -76,7 +76,7 @@ func (a *api) addStreams() {
 	})
 	add(a, huma.Operation{
 		OperationID: "order-recording", Method: http.MethodPut, Path: recording, Summary: "Start or stop a broadcast's recording",
-		Description: "Every packager with --record obeys, whatever its --record-only says, also before the broadcast is live. A recording starts at a keyframe, and stops at the end of a segment, up to 5 s late. The order outlasts restarts.",
+		Description: "Every packager with --record obeys, whatever its --record-only says, also before the broadcast is live. A recording starts at a keyframe, and stops up to 2 s late. The order outlasts restarts.",
 	}, func(ctx context.Context, in *recordingRequest) (status.Recording, error) {
 		return a.fleet.Record(ctx, string(in.Broadcast), &in.Body.Record)
 	})

@@ -46,8 +46,7 @@ type Order struct {
 	By    string `json:"by"`    // that node
 }
 
-// Rules describe the orders to package replica.
-var Rules = replica.Rules[Order]{
+var rules = replica.Rules[Order]{
 	Key: Order.key,
 	Merge: func(a, b Order) Order {
 		if cmp.Or(cmp.Compare(a.Stamp, b.Stamp), strings.Compare(fmt.Sprint(a), fmt.Sprint(b))) < 0 {
@@ -65,26 +64,36 @@ var Rules = replica.Rules[Order]{
 
 // Book is one node's copy of the orders.
 type Book struct {
-	peers peers.Peers
-	set   *replica.Offered[Order]
-	obey  func([]Order)
+	peers   peers.Peers
+	set     *replica.Offered[Order]
+	history *replica.Offered[History]
+	obey    func()
 
 	obeying sync.Mutex // so that the last call of obey has the latest orders
 	giving  sync.Mutex
 }
 
-// Open makes the node answer for its orders. It calls obey with all of them, now and whenever they change.
-func Open(set *replica.Set[Order], p peers.Peers, obey func([]Order)) *Book {
+// Open makes the node answer for its orders. It calls obey now and whenever they change. That must ask for the Changes of each about a recording.
+func Open(saved Saved, p peers.Peers, obey func()) *Book {
 	b := &Book{peers: p, obey: obey}
-	b.set = replica.ShareAndOffer(set, p, "orders", b.changed)
-	b.changed(nil)
+	b.set = replica.ShareAndOffer(saved.Set, p, "orders", func([]Order) { b.changed() })
+	b.history = replica.ShareAndOffer(saved.history, p, "order-history", func([]History) { b.changed() })
+	b.changed()
 	return b
 }
 
-func (b *Book) changed([]Order) {
+func (b *Book) changed() {
 	b.obeying.Lock()
 	defer b.obeying.Unlock()
-	b.obey(b.set.All())
+	b.obey()
+}
+
+// offer has some nodes take and save the orders and their history. It returns which have the orders, since a node of release 0.8.0 keeps no history.
+func (b *Book) offer(ctx context.Context, nodes []string) (kept map[string]bool) {
+	var history sync.WaitGroup
+	defer history.Wait()
+	history.Go(func() { b.history.Offer(ctx, nodes) })
+	return b.set.Offer(ctx, nodes)
 }
 
 // keepers names the nodes that may have to obey.
@@ -103,16 +112,19 @@ func (b *Book) Run(ctx context.Context) {
 		case <-ticks:
 		}
 		if !b.set.Empty() {
-			b.set.Offer(ctx, b.keepers())
-			_ = b.set.Save() // the next pass tries again
+			b.offer(ctx, b.keepers())
+			_, _ = b.set.Save(), b.history.Save() // the next pass tries again
 		}
 	}
 }
 
 // CatchUp obeys the latest orders of all the origins and packagers that answer. It takes at most one call's timeout for those that do not.
 func (b *Book) CatchUp(ctx context.Context) {
+	var history sync.WaitGroup
+	history.Go(func() { b.history.PullAll(ctx, b.keepers()) })
 	b.set.PullAll(ctx, b.keepers())
-	b.changed(nil) // another call may have merged them, and not yet have obeyed
+	history.Wait()
+	b.changed() // another call may have merged them, and not yet have obeyed
 }
 
 // Read returns the order about a subject, which is a withdrawn one if there is none, and the nodes that may know of a later one.
@@ -123,21 +135,21 @@ func (b *Book) Read(ctx context.Context, subject Subject) (order Order, unreache
 	return order, unreached
 }
 
-// Give returns once an order is in force and saved at all of some nodes. It changes nothing if one of those is silent from the start,
-// as one of release 0.7.1 is. It returns the other origins and packagers that do not have the order yet.
+// Give returns once an order is in force and saved at all of some nodes. It changes nothing if one of those is silent from the start.
+// It returns the other origins and packagers that do not have the order yet.
 func (b *Book) Give(ctx context.Context, order Order, needed []string) (unreached []string, err error) {
 	among := func(silent []string) string {
 		return strings.Join(slices.DeleteFunc(slices.Clone(needed), func(node string) bool { return !slices.Contains(silent, node) }), ", ")
 	}
 	_, unreached = b.Read(ctx, order.Subject)
 	if silent := among(unreached); silent != "" {
-		return nil, signal.Refuse(signal.Unavailable, "nothing was changed, because these nodes do not answer, or are of release 0.7.1: %.200s", silent)
+		return nil, signal.Refuse(signal.Unavailable, "nothing was changed, because these nodes do not answer: %.200s", silent)
 	}
 	if err := b.stamp(ctx, order); err != nil {
 		return nil, err
 	}
 	heard := slices.DeleteFunc(b.keepers(), func(node string) bool { return slices.Contains(unreached, node) })
-	kept := b.set.Offer(ctx, heard)
+	kept := b.offer(ctx, heard)
 	unreached = slices.DeleteFunc(b.keepers(), func(node string) bool { return kept[node] })
 	if silent := among(unreached); silent != "" || len(unreached) == len(b.keepers()) {
 		return nil, signal.Refuse(signal.Unavailable, "the order may be in force, but these nodes have not saved it, so send it again: %.200s", strings.Join(unreached, ", "))
@@ -156,6 +168,7 @@ func (b *Book) stamp(ctx context.Context, order Order) error {
 		return signal.Refuse(signal.TooLarge, "nothing was changed, because the fleet has its limit of %d orders; one that is withdrawn counts for 30 days", maxOrders)
 	}
 	order.Stamp, order.By = max(time.Now().UnixMilli(), last.Stamp+1), b.peers.Name
-	b.changed(b.set.Merge(order))
+	b.set.Merge(order)
+	b.changed()
 	return nil
 }

@@ -97,9 +97,6 @@ type Frame struct {
 	Key      bool
 }
 
-// BeginsBy reports whether a segment belongs to the slot of a position, or to an earlier one.
-func BeginsBy(s *Segment, position media.Position) bool { return slotOf(s.Start) <= slotOf(position) }
-
 func (s *Segment) isGap() bool { return s.Init == nil }
 
 // firmParts returns the parts that a live playlist lists while this is its last segment. A player that

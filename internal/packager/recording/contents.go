@@ -35,6 +35,17 @@ func (t *take) last() (last stored) {
 	return last
 }
 
+// start returns where its first segment begins, or never.
+func (t *take) start() media.Position {
+	start := never
+	for _, segments := range t.segments[:hls.AAC] {
+		if len(segments) > 0 {
+			start = min(start, segments[0].start)
+		}
+	}
+	return start
+}
+
 // ended reports whether the take is known to lack nothing at its end.
 func (t *take) ended() bool { return t.endedAt >= t.last().framesEnd() }
 

@@ -10,9 +10,10 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
 )
 
-// A recorder notes in its lock file that it is running. The next one so knows which broadcasts it should have had.
+// A recorder notes in its lock file how far it has accounted for the streams. The next one so knows which broadcasts it should have had.
 
 const (
 	stampEvery = 5 * time.Second
@@ -29,33 +30,48 @@ func (d *directory) readStamp() time.Time {
 	return at.Add(-unstoredFor)
 }
 
-func (d *directory) stamp() {
+func (d *directory) stamp(at time.Time) {
 	d.mu.Lock()
 	lock := d.lock
 	d.mu.Unlock()
 	if lock != nil {
-		_, _ = lock.WriteAt([]byte(time.Now().UTC().Format(time.RFC3339)), 0) // the writers report a disk that fails
+		_, _ = lock.WriteAt([]byte(at.UTC().Format(time.RFC3339)), 0) // the writers report a disk that fails
 	}
 }
 
 // keepStamping runs once the directory has been claimed, until the recorder is closed.
 func (r *Recorder) keepStamping() {
 	for ticks := time.Tick(stampEvery); ; {
-		r.dir.stamp()
+		r.stamp()
 		select {
 		case <-ticks:
 		case <-r.closed:
-			r.dir.stamp()
+			r.stamp()
 			return
 		}
 	}
 }
 
-// Since returns from when the directory should have every stream. Earlier ones may never have been meant for it, or have been deleted.
-func (r *Recorder) Since() time.Time {
+func (r *Recorder) stamp() {
+	r.mu.Lock()
+	at := r.accountedAt
+	r.mu.Unlock()
+	r.dir.stamp(at)
+}
+
+// Account says that the recorder has been told of all that was on air so far. A packager that is cut off does not call it.
+func (r *Recorder) Account() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.since
+	r.accountedAt = time.Now()
+}
+
+// Since returns from when the directory should have every stream, and whether that is when it was first used.
+// Earlier ones may never have been meant for it, or have been deleted.
+func (r *Recorder) Since() (_ time.Time, isNew bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.since, r.isNew
 }
 
 // DoubtUnended waits for a time, and then counts a loss for each recording that the last recorder left without an end, unless its stream is live.
@@ -65,11 +81,12 @@ func (r *Recorder) DoubtUnended(ctx context.Context, wait time.Duration, isLive 
 		return
 	case <-time.After(wait):
 	}
+	since, _ := r.Since()
 	for _, id := range r.folders() {
 		files, _ := describingFiles(folderOf(r.dir.path, id)) // whoever reads a folder that fails is told why
 		recent := false
 		for name, file := range files {
-			recent = recent || strings.HasSuffix(name, journalSuffix) && file.ModTime().After(r.Since().Add(-wait))
+			recent = recent || strings.HasSuffix(name, journalSuffix) && file.ModTime().After(since.Add(-wait))
 		}
 		if recent && !isLive(id) {
 			r.mu.Lock()
@@ -94,4 +111,56 @@ func (r *Recorder) folders() (all []media.StreamID) {
 		}
 	}
 	return all
+}
+
+// CheckStore is for a stream that was on air between two positions, before the spool was first used. If the store has earlier
+// takes of it, or an order asked for it, the spool has replaced one that should have had that time. What the store lacks is then a hole.
+func (r *Recorder) CheckStore(id media.StreamID, from, to, ahead media.Position) {
+	if r.spool == nil || time.Since(hls.Time(to-ahead)) > rememberFor { // a lifecycle rule may have taken what is older
+		return
+	}
+	go func() {
+		for listed := false; !listed; {
+			select {
+			case <-r.closed:
+				return
+			case <-time.After(hls.EndAfter): // other packagers have copied their part by then
+			}
+			_, err := r.shelf(id).list(context.Background(), folderOf(r.dir.path, id))
+			listed = err == nil
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		select {
+		case <-r.closed:
+		default:
+			r.enqueue(id, job{do: func(f *folder) error {
+				return f.noteUnstored(hole{Cause: causeDown, Start: from, End: to, Ahead: ahead})
+			}})
+		}
+	}()
+}
+
+func (f *folder) noteUnstored(aired hole) error {
+	if err := f.refresh(); err != nil {
+		return err
+	}
+	whole := newRecording(place{}, f.contents)
+	takes := whole.takesOnTimelineOf(aired)
+	isOrdered := slices.ContainsFunc(f.periods(aired.Ahead), func(p stretch) bool { return p.start != 0 })
+	if whole.HasExpired() || !isOrdered && (len(takes) == 0 || takes[0].start > aired.Start+InFlight) {
+		return nil
+	}
+	var publication media.PublicationName
+	if t := f.contents.lastTake(); t != nil {
+		publication = t.publication
+	}
+	for _, gap := range aired.without(takes, InFlight) {
+		if gap.End-gap.Start > InFlight {
+			if err := f.noteWanted(publication, gap, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

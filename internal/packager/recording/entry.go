@@ -67,9 +67,10 @@ func (s stored) pausesAt() media.Position {
 // timeOf returns the time of day of a position in the segment.
 func (s stored) timeOf(position media.Position) time.Time { return hls.Time(position - s.ahead) }
 
-// follows reports whether the segment's first frame is the next after the other's last.
+// follows reports whether the segment's first frame is the next after the other's last. Another packager may have stopped later for an order.
 func (s stored) follows(previous stored) bool {
-	return s.publication == previous.publication && (s.start-rounding <= previous.end && previous.end <= s.start+rounding || s.after == previous.end)
+	return s.publication == previous.publication &&
+		(s.start-rounding <= previous.end && previous.end <= s.start+rounding || s.after == previous.end || s.independent && s.after != 0 && s.after < previous.end)
 }
 
 // cutAt returns the segment with only those frames that begin before a position.

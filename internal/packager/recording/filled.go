@@ -54,13 +54,7 @@ func (r *Recording) takesOnTimelineOf(h hole) (all []stretch) {
 		if last.name == "" || max(last.ahead-h.Ahead, h.Ahead-last.ahead) > maxBreak {
 			continue
 		}
-		start := never
-		for _, segments := range t.segments[:hls.AAC] {
-			if len(segments) > 0 {
-				start = min(start, segments[0].start)
-			}
-		}
-		all, ended = append(all, stretch{start, last.framesEnd(), ended}), t.ended()
+		all, ended = append(all, stretch{t.start(), last.framesEnd(), ended}), t.ended()
 	}
 	slices.SortStableFunc(all, func(a, b stretch) int { return cmp.Compare(a.start, b.start) })
 	return all

@@ -29,6 +29,7 @@ type folder struct {
 	path   string
 	sync   func(*os.File) error
 	reader *reader
+	wanted func() []Period // nil if all is
 
 	contents    *contents   // as they were last brought into order; nil if they must be again
 	journal     string      // the one that it appends to
@@ -37,7 +38,7 @@ type folder struct {
 
 	publication media.PublicationName // of its latest segment
 	tracks      [hls.Renditions]trackState
-	resumes     [hls.Renditions]bool       // its next segment follows some that were left out on purpose
+	offeredTo   media.Position             // the end of the frames that it has been given of that, stored or not
 	inits       [hls.Renditions]*cmaf.Init // of each rendition's latest segment
 	recent      []stored
 	found       findings
@@ -139,9 +140,12 @@ func (c *contents) isReplaced(s stored) bool {
 }
 
 // lastTake returns the latest that has segments, or nil.
-func (c *contents) lastTake() *take {
+func (c *contents) lastTake() *take { return c.lastTakeBefore(never) }
+
+// lastTakeBefore returns the latest that has a segment before a position, or nil.
+func (c *contents) lastTakeBefore(position media.Position) *take {
 	for _, t := range slices.Backward(c.takes) {
-		if t.last().name != "" {
+		if t.start() < position {
 			return t
 		}
 	}
@@ -158,14 +162,22 @@ func (f *folder) store(segment *hls.Segment) error {
 			return err
 		}
 	}
+	if err := f.noteResumption(segment); err != nil {
+		return err
+	}
 	r, track := segment.Rendition, &f.tracks[segment.Rendition]
+	if r != hls.AAC {
+		f.offeredTo = max(f.offeredTo, segment.End)
+	}
 	for {
 		var last stored
 		var settled media.Position
 		if t := f.contents.find(f.publication); t != nil {
 			last, settled = lastOf(t.segments[r]), t.settled
 		}
-		if f.resumes[r] && (last.name == "" || segment.Start > last.end+rounding) {
+		isNext := last.name != "" && (segment.Start <= last.end+rounding || segment.Start == track.givenTo && last.name == track.givenIn)
+		resumes := !isNext && f.hasPause(last.end, segment.Start, segment.Ahead)
+		if resumes {
 			if segment = fromKeyframe(segment); segment == nil {
 				return nil
 			}
@@ -177,7 +189,7 @@ func (f *folder) store(segment *hls.Segment) error {
 		if !p.entry.independent && (!p.entry.follows(last) || f.contents.absent[last.name]) {
 			return errUnusable
 		}
-		if err := f.noteGap(&p.entry, last); err != nil {
+		if err := f.noteGap(&p.entry, last, resumes); err != nil {
 			return err
 		}
 		line := lineOf(p.entry)
@@ -187,7 +199,6 @@ func (f *folder) store(segment *hls.Segment) error {
 		if err := f.storePiece(p, segment.Init, line); err != nil {
 			return err
 		}
-		f.resumes[r] = false
 		if track.interval, track.awaitsKeyframe, track.cause = p.interval, p.awaitsKeyframe, ""; !more {
 			break
 		}

@@ -13,7 +13,7 @@ import (
 // Absence is what a recorder is told of frames that may never have reached its packager.
 type Absence struct {
 	Kind        AbsenceKind
-	Publication media.PublicationName // for LostStart
+	Publication media.PublicationName // for LostStart, and for Reached if it may go on
 	From, To    media.Position        // zero where the kind does not name them
 	Began       media.Position        // for Reached: nothing was missed between the end of a take and here
 	Ahead       media.Position        // as in hls.Segment
@@ -21,6 +21,8 @@ type Absence struct {
 	WhileDown bool
 	// Unseen says that the packager was running, but heard nothing as the publication began or ended.
 	Unseen bool
+	// AtKeyframe says that the frame at To is video, so that a running packager may have waited for it after an order.
+	AtKeyframe bool
 }
 
 // AbsenceKind says what an Absence knows.
@@ -39,6 +41,9 @@ func (f *folder) noteAbsence(a Absence) error {
 		return err
 	}
 	h, t := hole{Cause: hls.ErrMissed.Error(), Start: a.From, End: a.To, Ahead: a.Ahead}, f.contents.lastTake()
+	if a.Kind == Reached {
+		t = f.contents.lastTakeBefore(a.To)
+	}
 	if a.WhileDown {
 		h.Cause = causeDown
 	}
@@ -56,7 +61,7 @@ func (f *folder) noteAbsence(a Absence) error {
 		if known := f.contents.find(a.Publication); known != nil && known.last().name != "" || h.End-h.Start <= allowed {
 			return nil
 		}
-		return f.noteMissed(a.Publication, h)
+		return f.noteWanted(a.Publication, h, a.AtKeyframe)
 	case Reached:
 		if t != nil && t.publication != f.publication && !t.ended() {
 			h.Cause, allowed = causeDown, rounding
@@ -64,15 +69,20 @@ func (f *folder) noteAbsence(a Absence) error {
 		if h.Start = max(h.Start, last.framesEnd()); t == nil || t.ended() {
 			h.Start = max(h.Start, a.Began)
 		}
+		if t != nil {
+			if h.Start = max(h.Start, t.endedAt); t.publication == a.Publication { // the take would otherwise close over the hole as it goes on
+				h.Rendition = last.rendition.String()
+			}
+		}
 		for _, other := range f.contents.takes {
 			for _, known := range other.holes {
-				if known.Start <= h.Start+InFlight && known.End <= h.End+InFlight {
+				if known.Start <= h.Start+InFlight && (known.End <= h.End+InFlight || known.Rendition == "") {
 					h.Start = max(h.Start, known.End)
 				}
 			}
 		}
 		if h.End-h.Start > allowed {
-			if err := f.noteMissed(last.publication, h); err != nil {
+			if err := f.noteWanted(last.publication, h, a.AtKeyframe); err != nil {
 				return err
 			}
 		}
@@ -107,6 +117,9 @@ func (f *folder) noteLostEnd(t *take, cause string) error {
 		return err
 	}
 	last := t.last()
+	if len(f.wantedParts(hole{Start: last.framesEnd(), End: never, Ahead: last.ahead}, false)) == 0 { // an order has ended it
+		return f.endTake(t)
+	}
 	if slices.ContainsFunc(t.holes, func(h hole) bool { return h.End == 0 && h.Start == last.framesEnd() }) {
 		return nil
 	}
@@ -142,7 +155,7 @@ func (f *folder) changePublication(next media.PublicationName) (err error) {
 	if err != nil {
 		return err
 	}
-	f.publication, f.tracks = next, [hls.Renditions]trackState{}
+	f.publication, f.tracks, f.offeredTo = next, [hls.Renditions]trackState{}, 0
 	if t := f.contents.find(next); t != nil {
 		for r, segments := range t.segments {
 			f.tracks[r].stoppedBefore = lastOf(segments).end < t.settled-minPause
@@ -152,14 +165,14 @@ func (f *folder) changePublication(next media.PublicationName) (err error) {
 }
 
 // noteGap stores a hole if a segment does not continue the last of its rendition. What AAC lacks, only the packager can tell.
-func (f *folder) noteGap(s *stored, last stored) error {
+func (f *folder) noteGap(s *stored, last stored, resumes bool) error {
 	track := &f.tracks[s.rendition]
 	if last.name == "" || s.follows(last) || s.rendition == hls.AAC {
 		return nil
 	}
 	h := s.holeAfter(last, cmp.Or(track.cause, hls.ErrMissed.Error()))
 	switch {
-	case f.resumes[s.rendition]:
+	case resumes: // see noteResumption
 		s.after = last.end
 		return nil
 	case track.wrote:

@@ -128,3 +128,22 @@ func fromKeyframe(segment *hls.Segment) *hls.Segment {
 	part.Idle = min(part.Idle, part.End-part.Start-1)
 	return &part
 }
+
+// Until returns a segment without the frames from a position on, or nil if it has no others.
+func Until(segment *hls.Segment, stop media.Position) *hls.Segment {
+	count := slices.IndexFunc(segment.Frames, func(f hls.Frame) bool { return f.Position >= stop })
+	if count < 0 {
+		return segment
+	} else if count == 0 {
+		return nil
+	}
+	part := *segment
+	samples, _ := segment.Init.Samples(segment.Data, 0, never) // the packager has just made it
+	part.Frames, part.End = segment.Frames[:count], max(segment.Frames[count].Position, part.Start+media.Position(count)*cmaf.MinSampleLength)
+	name, _, _ := strings.Cut(strings.TrimSuffix(segment.Name, ".m4s"), "-first") // its run does not end here
+	part.Name, part.Data = fmt.Sprint(name, "-until", part.End, ".m4s"), segment.Init.Fit(samples[:count], part.Start, part.End)
+	if part.Idle = part.End - part.Frames[count-1].Position - cmaf.LastPictureLength; part.Idle < minPause {
+		part.Idle = 0
+	}
+	return &part
+}

@@ -60,8 +60,11 @@ type Recorder struct {
 	ended            map[media.StreamID]endedStream // those that have no queue
 	readers          map[media.StreamID]sharedReader
 	stats            Stats
-	unclaimed        error     // why the directory has not been claimed since the start
-	since            time.Time // see Since
+	unclaimed        error                           // why the directory has not been claimed since the start
+	since            time.Time                       // see Since
+	isNew            bool                            // likewise
+	accountedAt      time.Time                       // see Account
+	wanted           func(broadcast string) []Period // see Follow
 	lostAt, loggedAt time.Time
 }
 
@@ -126,7 +129,7 @@ func Open(dir string, log *slog.Logger) (*Recorder, error) { return OpenSpool(di
 func OpenSpool(dir string, store Store, log *slog.Logger) (*Recorder, error) {
 	r := &Recorder{
 		dir: directory{path: dir, onDiskOf: onDiskOf}, log: log, sync: (*os.File).Sync, limit: maxQueuedBytes,
-		closed: make(chan struct{}), unclaimed: errHung, since: time.Now(),
+		closed: make(chan struct{}), unclaimed: errHung, since: time.Now(), isNew: true, accountedAt: time.Now(),
 		queues: map[media.StreamID]*queue{}, ended: map[media.StreamID]endedStream{}, readers: map[media.StreamID]sharedReader{},
 	}
 	if store != nil {
@@ -165,7 +168,7 @@ func (r *Recorder) claimAtStart() error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.unclaimed = err; !since.IsZero() && since.Before(r.since) {
-		r.since = since
+		r.since, r.isNew, r.accountedAt = since, false, since.Add(unstoredFor)
 	}
 	return err
 }
@@ -245,24 +248,16 @@ func (r *Recorder) countLoss(counter *uint64, count int, id media.StreamID, why 
 	}
 }
 
-// Resume says that the stream's segments have been left out on purpose. Each rendition goes on at its next keyframe, as after a pause.
-func (r *Recorder) Resume(id media.StreamID) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.enqueue(id, job{do: func(f *folder) error {
-		for rendition := range f.resumes {
-			f.resumes[rendition] = true
-		}
-		return nil
-	}})
-}
-
 // End says that a stream has no more segments for now, and whether its sender is known to have left.
 func (r *Recorder) End(id media.StreamID, senderLeft bool) {
+	r.end(id, func(f *folder) error { return f.finish(senderLeft) })
+}
+
+func (r *Recorder) end(id media.StreamID, finish func(*folder) error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.queues[id] != nil {
-		r.enqueue(id, job{do: func(f *folder) error { return f.finish(senderLeft) }, ends: true})
+		r.enqueue(id, job{do: finish, ends: true})
 	}
 }
 
@@ -278,6 +273,9 @@ func (r *Recorder) queueOf(id media.StreamID) *queue {
 		q = &queue{folder: cmp.Or(r.ended[id].folder, &folder{path: folderOf(r.dir.path, id)}), doneAt: r.ended[id].at}
 		q.folder.sync, q.folder.reader, r.queues[id] = r.sync, r.readerOf(id), q
 		q.folder.reader.recent.Store(new(q.folder.recent))
+		if wanted := r.wanted; wanted != nil {
+			q.folder.wanted = func() []Period { return wanted(id.Broadcast) }
+		}
 		delete(r.ended, id)
 	}
 	return q
