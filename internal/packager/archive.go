@@ -141,14 +141,34 @@ func (p *Packager) recordedIndex(ctx context.Context, request frontdoor.Playlist
 	query := keep(request.Query, "token", frontdoor.MaxLayerParameter, "from", "to", stills)
 	query.Set(recorder, p.config.Name)
 	query.Set(signingKey, p.keys.currentName())
-	return hls.Index(hls.PreferAudio(hls.Lowest(offers, request.Layers), request.Query.Get("audio")), func(offer hls.Offer) string {
+	return hls.Index(hls.PreferAudio(hls.Within(offers, rankedUpTo(request)), request.Query.Get("audio")), func(offer hls.Offer) string {
 		address := url.URL{Path: recordedPrefix + offer.Rendition.Playlist(), RawQuery: query.Encode()}
 		return address.String()
 	}), err
 }
 
 func (p *Packager) recordedOffers(request frontdoor.PlaylistRequest, c clip) ([]hls.Offer, error) {
-	return fromDisk(p.archive, request.Stream.String()+"?"+keep(request.Query, "from", "to").Encode(), c.Offers)
+	key := fmt.Sprintf("%v?%s %v", request.Stream, keep(request.Query, "from", "to").Encode(), request.Layers > 0)
+	return fromDisk(p.archive, key, func() ([]hls.Offer, error) {
+		shown, err := c.shownTo(request)
+		if err != nil {
+			return nil, err
+		}
+		return shown.Offers()
+	})
+}
+
+// shownTo returns the clip with its layers ranked, if the request may not have all of them.
+func (c clip) shownTo(request frontdoor.PlaylistRequest) (*recording.Recording, error) {
+	if request.Layers == 0 {
+		return c.Recording, nil
+	}
+	return c.Ranked()
+}
+
+// rankedUpTo returns the video renditions that a request may have of what is shown to it.
+func rankedUpTo(request frontdoor.PlaylistRequest) []hls.Rendition {
+	return []hls.Rendition{0, 1, 2}[:min(cmp.Or(request.Layers, media.MaxLayers), media.MaxLayers)]
 }
 
 func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition hls.Rendition) ([]byte, error) {
@@ -156,14 +176,11 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 	if err != nil {
 		return nil, err
 	}
-	if request.Layers > 0 {
-		offers, err := p.recordedOffers(request, c)
-		if err = cmp.Or(err, checkLayer(offers, request, rendition)); err != nil {
-			return nil, err
-		}
+	if err := checkLayer(rankedUpTo(request), request, rendition); err != nil {
+		return nil, err
 	}
 	delta := request.Query.Has(hls.SkipParameter)
-	key := fmt.Sprintf("%v %v %v %v %s %s", request.Stream, rendition, c.ended, delta, nameOfKey(p.keys.named(request.Query.Get(signingKey))), keep(request.Query, "from", "to", stills).Encode())
+	key := fmt.Sprintf("%v %v %v %v %v %s %s", request.Stream, rendition, request.Layers > 0, c.ended, delta, nameOfKey(p.keys.named(request.Query.Get(signingKey))), keep(request.Query, "from", "to", stills).Encode())
 	if text := p.archive.replays.get(key, c.whole); text != nil {
 		return text, nil
 	}
@@ -172,7 +189,11 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 	}
 	// Listing a recording of days takes the processor a while, so the viewers who ask meanwhile share the result.
 	return fromDisk(p.archive, fmt.Sprintf("%p %s", c.whole, key), func() ([]byte, error) {
-		playlist := c.Playlist(rendition, c.ended, p.config.RecordFor > 0 || c.HasExpired())
+		shown, err := c.shownTo(request)
+		if err != nil {
+			return nil, err
+		}
+		playlist := shown.Playlist(rendition, c.ended, p.config.RecordFor > 0 || c.HasExpired())
 		playlist.OfferDeltas(delta)
 		text := playlist.Text(p.addresses(request))
 		p.archive.replays.put(key, c.whole, text)

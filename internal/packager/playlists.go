@@ -163,15 +163,15 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	var offers []hls.Offer
 	var newest, skip media.Position
 	if !s.await(ctx, func(state *hls.Stream) bool {
-		offers, newest, skip, err = state.Offers(), state.Newest(), state.RestartSkip(), state.Unsupported()
-		return len(offers) > 0 || err != nil
+		all := state.Offers()
+		offers, newest, skip, err = hls.Within(all, state.Allowed(request.Layers)), state.Newest(), state.RestartSkip(), state.Unsupported()
+		return len(offers) > 0 && offers[0].Rendition.IsVideo() == all[0].Rendition.IsVideo() || err != nil
 	}) {
 		return nil, errNothingNew
 	}
 	if err != nil {
 		return nil, signal.Refuse(signal.UnsupportedCodec, "%v", err)
 	}
-	offers = hls.Lowest(offers, request.Layers)
 	shifts, write := url.Values{}, hls.Index
 	if forChromium { // which cannot choose an audio track, and so gets no commentaries
 		shifts, write = muxedShifts(soon, s, hls.PreferAudio(offers, request.Query.Get("audio"))), hls.MuxedIndex
@@ -296,14 +296,14 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 	}) && playlist.Entries == nil {
 		return nil, errNothingNew
 	}
-	if s.read(func(state *hls.Stream) { err = checkLayer(state.Layers(), request, rendition) }); err != nil {
-		return nil, err
-	}
 	if progress == hls.Foreign {
 		return nil, signal.Refuse(signal.NotFound, "this packager cannot continue the playlist; ask another, or start again from index.m3u8")
 	}
 	if progress == hls.Stopped {
 		return nil, signal.Refuse(signal.NotFound, "the sender no longer sends this layer; take another, or start again from index.m3u8")
+	}
+	if s.read(func(state *hls.Stream) { err = checkLayer(state.Allowed(request.Layers), request, rendition) }); err != nil {
+		return nil, err
 	}
 	if progress == hls.TooFar {
 		return nil, signal.Refuse(signal.BadRequest, "_HLS_msn is more than two segments ahead of the playlist")
@@ -319,8 +319,8 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 }
 
 // checkLayer refuses a rendition that is above the layers which a request may have.
-func checkLayer(offers []hls.Offer, request frontdoor.PlaylistRequest, rendition hls.Rendition) error {
-	if request.Layers == 0 || !rendition.IsVideo() || slices.ContainsFunc(hls.Lowest(offers, request.Layers), func(o hls.Offer) bool { return o.Rendition == rendition }) {
+func checkLayer(allowed []hls.Rendition, request frontdoor.PlaylistRequest, rendition hls.Rendition) error {
+	if request.Layers == 0 || !rendition.IsVideo() || slices.Contains(allowed, rendition) {
 		return nil
 	}
 	return signal.Refuse(signal.Forbidden, "%v is not among the layers up to %s=%d", rendition, frontdoor.MaxLayerParameter, request.Layers-1)

@@ -56,16 +56,6 @@ func (s *Stream) Offers() (offers []Offer) {
 	return offers
 }
 
-// Layers describes the video that is running, even while the index waits for some of it.
-func (s *Stream) Layers() (layers []Offer) {
-	for _, t := range s.running() {
-		if t.rendition.IsVideo() && t.window.playable() {
-			layers = append(layers, Offer{Rendition: t.rendition, Init: t.window.last().Init, Bitrate: t.window.bitrate()})
-		}
-	}
-	return layers
-}
-
 // AudioOnly reports whether the stream has no video.
 func (s *Stream) AudioOnly() bool {
 	return !slices.ContainsFunc(s.running(), func(t *track) bool { return t.rendition.IsVideo() })

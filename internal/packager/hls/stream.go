@@ -39,6 +39,7 @@ type Stream struct {
 	publication  media.Publication
 	lag          time.Duration        // as the latest frame states it
 	source       string               // the publication's name, as file names have it
+	layers       int                  // how many the publication has, as its latest keyframe says
 	slot         int64                // the latest that a frame has reached
 	firstPicture media.Position       // of the publication; zero if it has had none
 	steadyFrom   media.Position       // every slot since has had a frame of the publication
@@ -96,6 +97,9 @@ func (s *Stream) Add(frame *media.Frame) {
 
 // addPicture takes a frame. One that cannot be read costs the rest of its group, on its own layer.
 func (s *Stream) addPicture(frame *media.Frame) {
+	if frame.Key {
+		s.layers = int(frame.Layers)
+	}
 	t := &s.tracks[frame.Track]
 	sample, err := cmaf.Picture(frame)
 	if err != nil {

@@ -104,6 +104,9 @@ func (r *Recording) fullListing(rendition hls.Rendition, ended bool) (entries []
 			settled = never
 		}
 		expired := r.expiry.Takes[t.publication].Listed[rendition]
+		if rendition.IsVideo() {
+			expired = r.expiry.Takes[t.publication].Listed[r.suppliers(t, rendition)[0]]
+		}
 		for p, segments := range r.layOutTake(t, rendition, settled) {
 			ahead := p.ahead
 			for _, s := range segments {
@@ -127,7 +130,7 @@ func (r *Recording) layOutTake(t *take, rendition hls.Rendition, settled media.P
 	}
 	own, final := segments[rendition], settled
 	if rendition.IsVideo() {
-		if own = choosePictures(&segments, preferences[rendition], settled); settled != never {
+		if own = choosePictures(&segments, r.suppliers(t, rendition), settled); settled != never {
 			final = chosenFinallyUntil(&segments, settled)
 		}
 	}

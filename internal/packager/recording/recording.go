@@ -24,6 +24,7 @@ type Recording struct {
 	from, to time.Time // as given to Between
 
 	withoutStills bool
+	slots         map[*take][]hls.Rendition // each take's layers, lowest first; nil unless it is Ranked
 
 	whole func() []scene   // of all that can be played
 	part  func() []scene   // of that between from and to
@@ -161,7 +162,7 @@ func (r *Recording) Has(rendition hls.Rendition) bool {
 // Offers lists the renditions that the whole recording has. A part of it has the same, since a growing one may get them at any time.
 func (r *Recording) Offers() (offers []hls.Offer, err error) {
 	for rendition := range hls.Renditions {
-		segments := r.segments(rendition)
+		segments := r.offered(rendition)
 		if len(segments) == 0 {
 			continue
 		}

@@ -1,0 +1,51 @@
+package recording
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
+	"spillway.example/spillway/internal/packager/hlstest"
+)
+
+func TestARankedReplayKeepsToEachTakesOwnLadder(t *testing.T) {
+	for seed := range uint64(testkit.Seeds(20)) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var frames []*media.Frame
+		var ladders [][]int
+		for take := range int64(3) {
+			heights := []int{90, 180, 360}
+			random.Shuffle(len(heights), func(i, j int) { heights[i], heights[j] = heights[j], heights[i] })
+			heights = heights[:1+random.IntN(3)]
+			for slot, height := range heights {
+				sender := hlstest.Sender{Publication: media.Publication{Name: media.PublicationName(2*take + 3), Ordinal: take + 1}, FrameRate: 2, Group: 2 * time.Second, Height: height}
+				for _, frame := range sender.Frames(afterNoon(float64(20*take)), afterNoon(float64(20*take+6))) {
+					if frame.Track != media.Audio {
+						frame.Track, frames = media.TrackID(slot), append(frames, frame)
+					}
+				}
+			}
+			ladders = append(ladders, slices.Sorted(slices.Values(heights)))
+		}
+		slices.SortStableFunc(frames, func(a, b *media.Frame) int { return cmp.Compare(a.Position, b.Position) })
+		_, whole := recorded(t, frames)
+		ranked := testkit.Must(whole.Ranked())
+		for rank := range hls.Rendition(2) {
+			entries := ranked.Playlist(rank, true, false).Entries
+			if len(entries) < 9 {
+				t.Errorf("seed %d: rank %d has %d segments", seed, rank, len(entries))
+			}
+			for _, entry := range entries {
+				ladder := ladders[(entry.Start-noon+media.Second)/(20*media.Second)]
+				if height := int(testkit.Must(ranked.readInit(stored{init: entry.Init})).Height); height != ladder[min(int(rank), len(ladder)-1)] {
+					t.Fatalf("seed %d: of %v, rank %d has a height of %d", seed, ladder, rank, height)
+				}
+			}
+		}
+	}
+}
