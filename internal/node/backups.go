@@ -75,3 +75,13 @@ func (s series) backups(stats backup.Stats) {
 	s.counter("sessions_taken_over_total", "Sessions that have migrated to this edge.", uint64(stats.TakenOver))
 	s.counter("sessions_handed_over_total", "Sessions that this edge gave to a backup, because it drained, or lost its feed or its viewers.", uint64(stats.HandedOver))
 }
+
+// HasLongTerms reports whether one of its edge's pacts has the long term.
+func (n *Node) HasLongTerms() bool { return n.backups.Owner().HasLongTerms() }
+
+// loadForTree adds that to the edge's load, since an origin must know how long a lost zone may go on sending.
+func (n *Node) loadForTree() signal.Load {
+	load := n.edge.Load()
+	load.LongTerms = n.HasLongTerms()
+	return load
+}

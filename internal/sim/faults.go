@@ -124,7 +124,7 @@ func (w *world) squeeze(s *server, divisor int) (widen func()) {
 func (w *world) slow(s *server, speed float64) (restore func()) {
 	w.step("%s runs at %.0f%% of its speed", s.name, 100*speed)
 	c := w.layout.costs
-	for _, cost := range []*time.Duration{&c.Send, &c.Kilobyte, &c.Receive, &c.Flight, &c.Connect, &c.TLS, &c.Message, &c.Grant} {
+	for _, cost := range []*time.Duration{&c.Send, &c.Kilobyte, &c.Receive, &c.Flight, &c.Connect, &c.TLS, &c.Message, &c.Grant, &c.Sessions} {
 		*cost = time.Duration(float64(*cost) / speed)
 	}
 	s.machine.SetCosts(c)

@@ -47,6 +47,8 @@ type layout struct {
 	https                  bool
 	thinning               float64 // as in simnet.Network
 
+	doorCosts simnet.Costs
+
 	// These are the edges'. Other nodes have all the time and room that they need.
 	costs                      simnet.Costs
 	path                       simnet.Path
@@ -71,6 +73,7 @@ type server struct {
 func (w *world) start(l layout) {
 	l.noMigration, l.stream.av1 = l.noMigration || w.noMigration, w.av1
 	w.layout, w.network.MediaPort, w.network.Thinning = l, mediaPort, cmp.Or(l.thinning, 1)
+	w.network.LinkPort = linkPort
 	w.step("%+v", l)
 	if l.zones.count > 0 {
 		w.network.Distance = w.distance
@@ -126,6 +129,9 @@ func (w *world) boot(s *server) {
 		costs, path, config.Seats, config.MaxMbit = w.layout.costs, w.layout.path, w.layout.seats, w.layout.maxMbit
 		config.MaxPackets, config.NoDoor = w.layout.maxPackets, w.layout.doors > 0
 		config.ReserveEdges = w.layout.reserveEdges
+	}
+	if s.role == "door" {
+		costs = w.layout.doorCosts
 	}
 	if w.configure != nil {
 		w.configure(s, &config)

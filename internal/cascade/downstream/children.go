@@ -313,6 +313,11 @@ func (d *Children) SilentZone(now mono.Time, origin string) (roundTrip time.Dura
 	return roundTrip, silent
 }
 
+// HasLongTerms reports whether an edge in an origin's zone has lately had pacts with the long term.
+func (d *Children) HasLongTerms(now mono.Time, origin string) bool {
+	return d.edges.AnyLongTerms(now, d.originZones[origin])
+}
+
 // Stats describes the links.
 func (d *Children) Stats(now mono.Time) (stats []hop.Stats) {
 	for _, c := range d.all {

@@ -234,7 +234,11 @@ func (s *Sender) lostEdgesTerm(now mono.Time) time.Duration {
 	if !silent || s.contest.Ended || lease.Extension(roundTrip) > lease.Term {
 		return 0
 	}
-	return lease.Term + lease.RenewInterval + lease.Extension(roundTrip)
+	term := lease.Term + lease.Extension(roundTrip)
+	if s.origin.around.HasLongTerms(now, s.contest.Epoch.Origin) {
+		term += lease.Margin(roundTrip)
+	}
+	return term + lease.RenewInterval
 }
 
 // Approach is called as the sender's handshake begins, and again for as long as it reports that the handshake must wait.

@@ -38,6 +38,8 @@ type Surroundings interface {
 	RoundTrips(now mono.Time, origin string) (nearest, farthest time.Duration)
 	// SilentZone reports whether an origin's zone has fallen silent as a whole, and how far away it was.
 	SilentZone(now mono.Time, origin string) (roundTrip time.Duration, silent bool)
+	// HasLongTerms reports whether an edge in that zone has lately had pacts with the long term.
+	HasLongTerms(now mono.Time, origin string) bool
 	// Unheard reports whether no child may be hearing the origin.
 	Unheard() bool
 	// Outdone reports whether that has lasted so long that senders should be sent to another origin.

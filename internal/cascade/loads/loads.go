@@ -49,13 +49,16 @@ type Table struct {
 	turns   map[audience]uint32 // the lot at which each one's next sample goes on
 	sums    sums
 	lapses  lapses
+
+	longTermsAt map[string]mono.Time // by zone
 }
 
 // NewTable returns an empty table.
 func NewTable(self topology.Peer, random *rand.Rand) *Table {
 	return &Table{
 		self: self, random: random, byName: map[string]*entry{}, samples: map[string]*Sample{}, turns: map[audience]uint32{}, pools: map[string]*pool{},
-		sums: sums{below: map[part]datedTotal{}, fedRelays: map[part]mono.Time{}, above: map[string]datedTotal{}, peaks: map[string]datedTotal{}},
+		longTermsAt: map[string]mono.Time{},
+		sums:        sums{below: map[part]datedTotal{}, fedRelays: map[part]mono.Time{}, above: map[string]datedTotal{}, peaks: map[string]datedTotal{}},
 	}
 }
 
@@ -70,6 +73,9 @@ func (t *Table) Merge(sentAt mono.Time, list []wire.Load, fromChild bool) {
 		measuredAt := sentAt.Add(-load.Age)
 		if measuredAt > e.At {
 			e.Edge, e.parted = Edge{Name: load.Name, Zone: load.Zone, Load: load.Load, At: measuredAt}, load.Parted
+		}
+		if load.LongTerms {
+			t.longTermsAt[load.Zone] = max(t.longTermsAt[load.Zone], measuredAt)
 		}
 		if fromChild {
 			e.belowAt = max(e.belowAt, measuredAt)
@@ -118,6 +124,12 @@ func (t *Table) Find(name string) (load signal.Load, found bool) {
 // AnyParted reports whether some edge takes an origin that passes the test to be on the other side of a split.
 func (t *Table) AnyParted(passes func(origin string) bool) bool {
 	return slices.ContainsFunc(t.entries, func(e *entry) bool { return e.parted != "" && passes(e.parted) })
+}
+
+// AnyLongTerms reports whether an edge of a zone has lately had pacts with the long term. That outlasts its load, since it matters once the zone is lost.
+func (t *Table) AnyLongTerms(now mono.Time, zone string) bool {
+	at, had := t.longTermsAt[zone]
+	return had && now.Sub(at) < 2*Life
 }
 
 // Edges returns the edges lately heard of, emptiest first. Full and closed edges are among them, at the

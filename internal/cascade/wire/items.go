@@ -317,7 +317,7 @@ func (l *Load) code(c *framing.Coder) {
 	c.Text(&l.Zone)
 	framing.Number(c, &l.Seats)
 	framing.Number(c, &l.Viewers)
-	c.Flags(&l.Closed, &l.Doubted, &l.Short, &l.Queued)
+	c.Flags(&l.Closed, &l.Doubted, &l.Short, &l.Queued, &l.LongTerms)
 	c.Text(&l.Parted)
 	c.Age(&l.Age)
 	c.MayEnd()

@@ -139,6 +139,8 @@ type Load struct {
 	Short   bool // it keeps viewers below the layers that they asked for
 	Queued  bool `codec:",omitempty"` // a newcomer would wait in line, so any other edge with room is quicker
 	Doubted bool // viewers have lately failed to reach it, or fared badly there, so any other edge is a better choice
+	// LongTerms says that some of its pacts have a lease.Margin, so its backups would begin later.
+	LongTerms bool `codec:",omitempty"`
 	// Shortage is what keeps newcomers from seats that are free. The tree's hints leave it out.
 	Shortage Limit
 	// Credit is for the door that has called. The hints leave it out too.

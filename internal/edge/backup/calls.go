@@ -159,14 +159,14 @@ func (l *line) finish(c *call, sentAt mono.Time, reply *Reply, err error) {
 		c.owner.Failed(now)
 	} else {
 		l.connected, l.lastRead = true, c.request.Serial
-		p.Answered(l.calledAt, now.Sub(sentAt), reply)
+		p.Answered(l.calledAt, now.Sub(sentAt), s.loop.Clock.After(l.calledRun, 0).Sub(l.calledAt), reply)
 		for i, vote := range reply.Votes[:min(len(reply.Votes), len(c.claims))] {
 			c.claims[i].Count(reply.Process, vote)
 		}
 		c.owner.Answered(now, reply)
 	}
 	// A renewal that changes nothing needs no step of its own, which saves a wake-up.
-	if s.owner.Publish(now, p) || p.Health != peer.Up || l.awaited || l.callAt(s.owner.Demand(p, l.calledAt)) < s.loop.Clock.Due() {
+	if s.owner.Publish(p) || p.Health != peer.Up || l.awaited || l.callAt(s.owner.Demand(p, l.calledAt)) < s.loop.Clock.Due() {
 		s.loop.Kick()
 	}
 }

@@ -107,7 +107,7 @@ func (s *Service) step(now mono.Time) mono.Time {
 	}
 	for p := range s.peers.All() { // last, because pacts put their claims into the calls
 		next = min(next, s.lines[p.Index].tend(now))
-		s.owner.Publish(now, p)
+		s.owner.Publish(p)
 	}
 	return next
 }
@@ -122,7 +122,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 	}
 	s.backup.DropLapsedPromises(now)
 	s.choice.Review(now)
-	s.owner.SetDraining(!s.edge.Condition().Willing)
+	s.owner.SetCondition(now, s.edge.Condition())
 	s.owner.RestoreBackups(now)
 	s.backup.ReviewArbiters()
 	s.owner.ReviewPacts(now)

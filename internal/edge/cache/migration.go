@@ -23,6 +23,8 @@ type Place struct {
 	Parked bool
 	// Guarded says that it sends no keyframe until they have granted a renewal which it sent after that came.
 	Guarded bool
+	// Margin is the lease.Margin of the pact by which the backup has won the session. The backup fills it in.
+	Margin time.Duration `codec:"-"`
 	// Codec is that of the last keyframe that the viewer was sent, or zero.
 	Codec media.Codec
 	// Lacks is set if the viewer has gone without a middle frame since then. Last is nil in that case, so that release 0.7.1 waits for a keyframe.
@@ -137,7 +139,7 @@ func (c *Cursor) Place(audio *AudioCursor) Place {
 // Unless that edge has handed the session over, its place is some seconds old, and it may have sent any frame until then.
 func MigratedCursor(stoppedAt mono.Time, store *Store, id media.StreamID, place Place, handedOver bool) Cursor {
 	if !handedOver {
-		place = Place{After: place.After, Name: place.Name, Parked: place.Parked, Guarded: place.Guarded, Codec: place.Codec}
+		place = Place{After: place.After, Name: place.Name, Parked: place.Parked, Guarded: place.Guarded, Margin: place.Margin, Codec: place.Codec}
 	}
 	place.Guarded = place.Guarded && !handedOver // its stop was not the end of a lease
 	c := NewCursor(stoppedAt, store, id, place.After)
@@ -205,7 +207,7 @@ func (c *Cursor) MissedKeyframe() bool {
 	}
 	layer := cmp.Or(c.target, c.Layers()[0])
 	key, wait := layer.key.Load(), layer.untilKeyframe()
-	if key == nil || !layer.newest.Load().Deaf || wait > 0 && wait <= answerWithin || c.came.Sub(key.arrived) >= lease.Term {
+	if key == nil || !layer.newest.Load().Deaf || wait > 0 && wait <= answerWithin || c.came.Sub(key.arrived) >= lease.Term+c.migrated.Margin {
 		return false
 	}
 	return key.originAt() < c.came && !c.unsent(key) || !c.unplaced && !key.Position.After(c.position)

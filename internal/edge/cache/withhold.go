@@ -1,6 +1,8 @@
 package cache
 
 import (
+	"time"
+
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/media"
@@ -52,8 +54,10 @@ func (c *Cursor) NeedsGuard() bool {
 func (c *Cursor) Guard() { c.guarded = true }
 
 // SetLeaseEnd keeps the cursor and its audio from taking frames that come from then on, however long the process stalls before it takes them.
-// A session's backups have granted renewals that were sent a term before that time, or later.
 func (c *Cursor) SetLeaseEnd(end mono.Time) { c.leaseEnd = end }
+
+// SetMargin says by how much more than lease.Term that end may follow a renewal which the session's backups have granted.
+func (c *Cursor) SetMargin(margin time.Duration) { c.margin = margin }
 
 // SetCutOff keeps the cursor from taking a keyframe while the edge would lose it. The next edge can then begin with that keyframe.
 func (c *Cursor) SetCutOff(cutOff bool) { c.cutOff = cutOff }
@@ -71,12 +75,12 @@ func (c *Cursor) AwaitsRenewal() (waits bool) {
 }
 
 func (c *Cursor) withholds(f *Frame) bool {
-	return f.arrived >= c.leaseEnd || f.Key && (c.cutOff || c.guarded && f.arrived >= c.leaseEnd.Add(-lease.Term))
+	return f.arrived >= c.leaseEnd || f.Key && (c.cutOff || c.guarded && f.arrived >= c.leaseEnd.Add(-lease.Term-c.margin))
 }
 
 // unsent reports whether the last edge of a migrated cursor was guarded, and had its last renewal granted before a keyframe was made.
 func (c *Cursor) unsent(key *Frame) bool {
-	return key != nil && c.migrated.Guarded && key.originAt().Add(-key.Doubt) > c.came.Add(-lease.Term)
+	return key != nil && c.migrated.Guarded && key.originAt().Add(-key.Doubt) > c.came.Add(-lease.Term-c.migrated.Margin)
 }
 
 // sentBeforeFailure returns a position that covers all the video which the last edge may have sent.

@@ -41,7 +41,7 @@ func (c *Cover) followWitness() {
 		c.backups.EndProbation()
 	}
 	if witnessed := c.witnessed(); witnessed != c.hasWitness {
-		if c.hasWitness = witnessed; c.backups.MayGoAbroad() {
+		if c.hasWitness = witnessed; c.backups.Appealable() {
 			c.backups.Changed()
 		}
 	}

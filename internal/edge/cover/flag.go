@@ -55,7 +55,7 @@ func (c *Cover) flagged() bool { return c.flagStage != flagUnknown && (c.overlap
 // findFlagDown is a part of the review. A flag that is up anyway would keep the backups from a lost zone's viewer.
 func (c *Cover) findFlagDown(now mono.Time) {
 	switch f := &c.flag; {
-	case c.flagStage != flagUnknown || !c.backups.MayGoAbroad() && !f.raised || !c.conn.MayReadFlag():
+	case c.flagStage != flagUnknown || !c.backups.Appealable() && !f.raised || !c.conn.MayReadFlag():
 	case f.reading != nil && f.reading.Flag() == transport.FlagDown:
 		if c.flagStage, c.flag = flagDown, (flag{}); c.flagged() {
 			c.backups.Changed()

@@ -100,6 +100,9 @@ type call struct {
 type model struct {
 	flaw       flaw
 	far        bool // the last edge is in another zone
+	risky      bool // any pact may be opened with a margin
+	released   bool // the backups reckon the end of a term as release 0.8.0 does
+	terms      [len(pairs)]heardTerm
 	left       allowance
 	now        mono.Time
 	edges      [edges]edge
@@ -121,6 +124,14 @@ type model struct {
 	}
 }
 
+// heardTerm is what a backup of release 0.8.0 knows of a pact's term.
+type heardTerm struct {
+	at        mono.Time     // its latest granted renewal
+	extension time.Duration // in its first
+}
+
+const releasedTerm = 300 * time.Millisecond
+
 // flaw is a rule that the model breaks on purpose, to show that the search would notice.
 type flaw uint8
 
@@ -140,6 +151,9 @@ const (
 	handsOverFromTwoPacts
 	heedsOnlyTheFirstTerm
 	ignoresExtension // the backup does, as one of an earlier release would
+	changesTermInAPact
+	enrolsTooSoon
+	lengthensTheConstant // the owner does, in place of telling its backup
 	flaws
 )
 
@@ -191,7 +205,7 @@ func (m *model) send(i int) {
 	e.sealed, w.endIndex, w.lastFrame = end, end, m.now
 }
 
-func (m *model) enrol(p int) {
+func (m *model) enrol(p int, margin time.Duration) {
 	e, o, backup := &m.edges[pairs[p].owner], &m.owners[p], &m.edges[pairs[p].backup]
 	if !e.owns && o.State() == None || pairs[p].backup == 0 && backup.hold.Spent() {
 		return // a pact that never held the session changes nothing
@@ -204,8 +218,10 @@ func (m *model) enrol(p int) {
 	if m.far && pairs[p].backup == edges-1 {
 		extension = Term
 	}
-	o.Open(m.now, e.self, backup.self, extension)
-	if !e.owns {
+	if o.Open(m.now, e.self, backup.self, extension+margin); m.flaw == changesTermInAPact {
+		o.extension = extension + margin
+	}
+	if !e.owns || !MayEnrol(m.now, e.start) && m.flaw != enrolsTooSoon {
 		return
 	}
 	r := rankOf(p)
@@ -307,12 +323,17 @@ func (m *model) serve(c call) call {
 	default:
 		var won Inheritance
 		earlier := m.backups[c.pair].Pact()
-		if m.flaw == ignoresExtension {
+		if m.flaw == ignoresExtension || m.flaw == lengthensTheConstant {
 			c.renewal.Extension = 0
 		}
 		c.answer, won = m.backups[c.pair].Renew(m.now, e.self, c.renewal)
-		if m.inherit(e, won); m.backups[c.pair].Pact() != earlier {
-			m.tallies[c.pair][1] = [arbiters]uint8{}
+		if m.inherit(c.pair, won); m.backups[c.pair].Pact() != earlier {
+			if m.tallies[c.pair][1] = [arbiters]uint8{}; m.released {
+				m.terms[c.pair].extension = c.renewal.Extension
+			}
+		}
+		if m.released && c.answer == Granted {
+			m.terms[c.pair].at = m.now
 		}
 		leased := c.answer == Granted && c.terms.Number != 0
 		if leased && named && e.hold.Raise(pact, c.terms.Limit, c.terms.Number, c.terms.Withdrawn) {
@@ -323,7 +344,11 @@ func (m *model) serve(c call) call {
 	return c
 }
 
-func (m *model) inherit(e *edge, won Inheritance) {
+func (m *model) inherit(p int, won Inheritance) {
+	e := &m.edges[pairs[p].backup]
+	if m.released {
+		won.StoppedAt = m.terms[p].at.Add(releasedTerm + m.terms[p].extension)
+	}
 	if m.flaw == startsAtOnce {
 		won.StoppedAt = m.now
 	}
@@ -351,7 +376,7 @@ func (m *model) reply(c call) {
 	e, o, b, pact := &m.edges[pairs[c.pair].owner], &m.owners[c.pair], &m.backups[c.pair], c.renewal.Pact
 	switch {
 	case c.kind == backupClaim && pact == b.Pact():
-		m.inherit(&m.edges[pairs[c.pair].backup], b.Decided(pact, m.count(&m.tallies[c.pair][1], c, pact.Backup)))
+		m.inherit(c.pair, b.Decided(pact, m.count(&m.tallies[c.pair][1], c, pact.Backup)))
 	case c.kind == ownerClaim && pact == o.Pact():
 		o.Decided(pact, m.count(&m.tallies[c.pair][0], c, pact.Owner))
 	case c.kind == successionClaim:
@@ -504,7 +529,10 @@ func allSteps(from *model) (steps []step) {
 		fates = fates[:1]
 	}
 	for p, pair := range pairs {
-		add(fmt.Sprint(pair, " enrols"), func(m *model) { m.enrol(p) })
+		add(fmt.Sprint(pair, " enrols"), func(m *model) { m.enrol(p, 0) })
+		if from.risky { // the clock moves by whole terms, so a margin of one stands for any
+			add(fmt.Sprint(pair, " enrols with a margin"), func(m *model) { m.enrol(p, Term) })
+		}
 		if rankOf(p) == First {
 			add(fmt.Sprint(pair.owner, " proposes"), func(m *model) { m.propose(pair.owner) })
 		}
@@ -609,6 +637,26 @@ func (x mix) farModel(f flaw) model {
 	return m
 }
 
+// riskyModel is model with a term that may change from each pact to the next.
+func (x mix) riskyModel(f flaw) model {
+	return x.model(f).withMargins()
+}
+
+// withMargins lets the clock of a small search advance once more, so that the longer terms end too. Two sends are enough for any repeated frame.
+func (m model) withMargins() model {
+	if m.risky, m.left.sends = true, 2; m.left.pacts < 2 {
+		m.left.terms++
+	}
+	return m
+}
+
+// mixedModel is riskyModel with backups of release 0.8.0. That release's owners open every pact without a margin, which both models cover.
+func (x mix) mixedModel(f flaw) model {
+	m := after(x.panel)
+	m.released = true
+	return x.from(m, f).withMargins()
+}
+
 func (x mix) from(m model, f flaw) model {
 	if x.both {
 		m = m.after(inBothPacts...)
@@ -655,6 +703,15 @@ func TestABackupInAnotherZoneReusesNoIndexAndRepeatsNoFrame(t *testing.T) {
 	expectSafety(t, mixes, mix.farModel)
 }
 
+func TestATermThatChangesWithThePactReusesNoIndexAndRepeatsNoFrame(t *testing.T) {
+	mixes := []mix{{"one", false, 1, 0, 0}}
+	if testkit.Full() {
+		t.Run("two pacts", func(t *testing.T) { t.Parallel(); expectSafety(t, []mix{{"one", false, 2, 0, 0}}, mix.riskyModel) })
+	}
+	t.Run("this release", func(t *testing.T) { t.Parallel(); expectSafety(t, mixes, mix.riskyModel) })
+	t.Run("backups of 0.8.0", func(t *testing.T) { t.Parallel(); expectSafety(t, mixes, mix.mixedModel) })
+}
+
 // The arbiters are in the owner's zone, the second backup's and a third.
 func TestASessionSurvivesTheLossOfAnyZone(t *testing.T) {
 	for lost, c := range map[string]struct {
@@ -685,6 +742,12 @@ func TestTheSearchFindsEachBrokenRule(t *testing.T) {
 		switch {
 		case f == ignoresExtension:
 			begin = mix.farModel
+		case f == changesTermInAPact:
+			begin = mix.riskyModel
+		case f == enrolsTooSoon:
+			x.pacts, begin = 2, mix.riskyModel
+		case f == lengthensTheConstant:
+			begin = mix.mixedModel
 		case f == restartsUnderOldName:
 			x.mishaps = 1
 		case f == reusesHoldName, f == acceptsALateTransfer:

@@ -27,6 +27,8 @@ const (
 	RenewInterval = 100 * time.Millisecond
 	// Term is how long a granted renewal lets the owner send. A viewer loses this much audio when its edge dies, and up to 100 ms more.
 	Term = 300 * time.Millisecond
+	// LongTerm is what a Margin makes of it. A connection has one call at a time, so a term must outlast two.
+	LongTerm = time.Second
 )
 
 // Extension returns what a pact between two zones adds to its terms, given the round trip to its backup.
@@ -37,6 +39,11 @@ func Extension(roundTrip time.Duration) time.Duration {
 	const near, far = 120 * time.Millisecond, 200 * time.Millisecond
 	const trips = 3 // the last renewal, the next, and its retransmission
 	return roundTrip + trips*roundTrip*min(max(roundTrip-near, 0), far-near)/(far-near)
+}
+
+// Margin returns what a pact adds to its terms beyond its Extension, if its calls may be late. It then outlasts calls that are 400 ms late.
+func Margin(roundTrip time.Duration) time.Duration {
+	return max(LongTerm+roundTrip-Term-Extension(roundTrip), 0)
 }
 
 // Process identifies one run of a node. It is drawn at random at each start, so a node that has lost
@@ -76,7 +83,8 @@ type Renewal struct {
 	Pact      Pact
 	Forfeited uint64 // the serial of the latest pact that the owner lost
 	Release   bool   // the backup is to give the pact up
-	// Extension is how much longer than Term each of the pact's terms lasts. It is zero for a backup that might not heed it.
+	// Extension is how much longer than Term each of the pact's terms lasts, with any Margin. It is the same in all of a pact's renewals,
+	// since a backup reads it only from the first. It is zero for a backup that might not heed it.
 	Extension time.Duration `codec:",omitempty"`
 }
 
@@ -179,6 +187,10 @@ type Inheritance struct {
 	// StoppedAt is a time from which the owner sends nothing. The backup sends only frames that the origin got later.
 	StoppedAt mono.Time
 }
+
+// MayEnrol reports whether an edge may put a session into a pact, given the StoppedAt by which it has inherited that.
+// Its own backup knows only of the new pact's term, which may be shorter, and must not end before the last owner's.
+func MayEnrol(now, stoppedAt mono.Time) bool { return now.Add(Term) >= stoppedAt }
 
 // Pact returns the latest pact.
 func (b *Backup) Pact() Pact { return b.pact }

@@ -65,12 +65,13 @@ func (tx *Sender) GuardKeyframes(renewsQuickly func() bool) (change Change) {
 	return change
 }
 
-// SetLease tells the streams when the session's lease ends and whether the edge seems cut off. It reports whether a keyframe waits for the next lease.
-func (tx *Sender) SetLease(end mono.Time, cutOff bool) (awaitsRenewal bool) {
+// SetLease tells the streams when the session's lease ends, by what margin, and whether the edge seems cut off. It reports whether a keyframe waits for the next lease.
+func (tx *Sender) SetLease(end mono.Time, margin time.Duration, cutOff bool) (awaitsRenewal bool) {
 	for i := range tx.streams {
 		frames := &tx.streams[i].frames
 		frames.SetCutOff(cutOff)
 		frames.SetLeaseEnd(end)
+		frames.SetMargin(margin)
 		awaitsRenewal = awaitsRenewal || frames.AwaitsRenewal()
 	}
 	return awaitsRenewal

@@ -26,6 +26,7 @@ type Costs struct {
 	TLS      time.Duration // one side of a handshake
 	Message  time.Duration // reading or writing a request or a response
 	Grant    time.Duration // reading an offer and answering it
+	Sessions time.Duration // a kilobyte of the sessions' states in a call between nodes, at either end. It is thickened like media
 }
 
 // processor is one core, and Go's scheduler on it: work waits in line for a thread.

@@ -156,7 +156,7 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	var cost time.Duration
 	if c.unread.Len() <= len(b) {
-		cost = c.machine.costs.Message
+		cost = c.machine.costs.Message + c.sessionsCost(c.unread.Len())
 	}
 	c.machine.spend(cost)
 	return c.unread.Read(b)
@@ -164,7 +164,7 @@ func (c *conn) Read(b []byte) (int, error) {
 
 func (c *conn) Write(b []byte) (int, error) {
 	costs := &c.machine.costs
-	cost := costs.Message
+	cost := costs.Message + c.sessionsCost(len(b))
 	switch {
 	case len(b) > 0 && b[0] == handshakeRecord && !c.secured:
 		c.secured, cost = true, cost+costs.TLS
@@ -179,6 +179,15 @@ func (c *conn) Write(b []byte) (int, error) {
 		c.send(&segment{data: data})
 	}
 	return len(b), nil
+}
+
+// sessionsCost returns what a message of some size costs beyond a bare renewal, on a connection between nodes.
+func (c *conn) sessionsCost(size int) time.Duration {
+	const bare = 300 // bytes
+	if link := c.machine.network.LinkPort; c.local.Port() != link && c.remote.Port() != link || size <= bare {
+		return 0
+	}
+	return time.Duration(float64(c.machine.costs.Sessions) * c.machine.network.Thinning * float64(size-bare) / 1000)
 }
 
 func (c *conn) send(s *segment) {

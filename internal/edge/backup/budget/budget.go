@@ -24,6 +24,9 @@ func Extension(roundTrip time.Duration) (term, patience time.Duration) {
 	return term, 2*roundTrip + (term-roundTrip)/3
 }
 
+// OwnerMargin returns what a lease.Margin adds to the owner's patience. The rest is for the arbiters, whose calls may be late too.
+func OwnerMargin(margin time.Duration) time.Duration { return margin * 6 / 7 }
+
 // CallLimit returns how long a call may take on an open connection. A far node's may lose a packet twice, since connecting again
 // would take longer still, and the sessions of its pact would have no backup there meanwhile.
 func CallLimit(roundTrip time.Duration) time.Duration {
@@ -133,9 +136,18 @@ const (
 
 // Pacts and leases.
 const (
-	// PactInterval is the least time from the opening of a pact that fails to that of the next.
-	// It keeps sessions from going back and forth to a backup that answers only now and then.
+	// PactInterval is the least time from the opening of a pact that fails to that of the next. After a second failure it counts from that.
 	PactInterval = OwnerPatience + time.Second
+	// RestDoublings is how often it doubles with further failures.
+	RestDoublings = 4
+	// RestMemory is how long a failure counts.
+	RestMemory = time.Minute
+	// PromptCalls in a row must follow a failure, before the next pact.
+	PromptCalls = 3
+	// RiskMemory is how long pacts have the long term after a sign that their calls may be late.
+	RiskMemory = time.Minute
+	// RouteMemory is how long a round trip counts at least. Calls that all take longer for twice that time have another route.
+	RouteMemory = 15 * time.Second
 	// EmptyLimit is how long a pact without sessions is kept open.
 	EmptyLimit = 500 * time.Millisecond
 	// LeastPactAge is how long a pact lasts before it is ended for a better one.

@@ -20,6 +20,8 @@ type Policy interface {
 	AwaitsFirstCalls() bool
 	// AwaitsZones reports whether that is all that keeps a session from having a backup in another zone.
 	AwaitsZones() bool
+	// Alone reports whether the loss of this edge's zone would only be the loss of this edge.
+	Alone() bool
 
 	// Wish returns what a new session needs of its backups.
 	Wish(*message.Viewing) Wish

@@ -35,7 +35,9 @@ func spreadOf(shards int) int {
 type Ring struct {
 	Config
 	spread         int           // how many usable backups are wanted
-	ordered        []peer.Member // the members, in the order in which they are tried
+	ordered        []peer.Member // the members, in the order in which they are tried as arbiters
+	candidates     []peer.Member // the edges, in the order in which they are tried as backups
+	alone          bool          // its zone has no other edge, and no origin
 	edges          []*peer.Peer
 	withNeighbours []*peer.Peer // the edges, and those that may share an audience with this one
 	arbiters       []*peer.Peer
@@ -56,15 +58,17 @@ func (c *Ring) SetMembers(members []peer.Member) {
 	c.ordered = slices.SortedFunc(slices.Values(members), func(a, b peer.Member) int {
 		return cmp.Or(c.backupRank(a)-c.backupRank(b), cmp.Compare(distances[a.Name], distances[b.Name]))
 	})
-	c.setZones(members)
+	c.candidates = followers(c.Self, members)
+	c.setZones(members, c.candidates)
+	slices.SortStableFunc(c.candidates, func(a, b peer.Member) int { return c.backupRank(a) - c.backupRank(b) })
 }
 
 // Review implements Policy.
-func (c *Ring) Review(now mono.Time) {
-	c.listBackups(now)
+func (c *Ring) Review(mono.Time) {
+	c.listBackups()
 	c.listNeighbours()
 	c.listArbiters()
-	c.listZones(now)
+	c.listZones()
 }
 
 // AwaitsFirstCalls implements Policy.
@@ -84,19 +88,20 @@ func (c *Ring) backupRank(m peer.Member) int {
 	return rank(m.Absent, m.Machine == c.Self.Machine, m.Zone != c.Self.Zone)
 }
 
-// listBackups lists the edges from which new sessions get their backups. It looks past those that are unusable or full.
-func (c *Ring) listBackups(now mono.Time) {
+// listBackups lists the edges from which new sessions get their backups. It looks past those that are unfit or full.
+// It does not look past those that rest, or late calls would make more calls.
+func (c *Ring) listBackups() {
 	c.edges = c.edges[:0]
 	var usable, roomy, lastRank int
-	for _, m := range c.ordered {
-		if !m.Edge || c.ZoneOnly && m.Zone != c.Self.Zone {
+	for _, m := range c.candidates {
+		if c.ZoneOnly && m.Zone != c.Self.Zone {
 			continue
 		}
 		if roomy == c.spread || usable == 2*c.spread || len(c.edges) == searchFactor*c.spread || usable >= lease.MaxBackups && roomy > 0 && c.backupRank(m) > lastRank {
 			return
 		}
 		p := c.Peers.Need(m.Name)
-		if c.edges = append(c.edges, p); p.Health == peer.Untried || p.MayBackUp(now) {
+		if c.edges = append(c.edges, p); p.Health == peer.Untried || p.Fit() {
 			usable, roomy, lastRank = usable+1, roomy+rank(p.Health == peer.Untried || p.Condition.Room > 0), c.backupRank(m)
 		}
 	}
@@ -106,22 +111,22 @@ func (c *Ring) listBackups(now mono.Time) {
 //
 // Both are then drawn with one random number, so each first backup has the same one or two seconds, and the other way round.
 // Every pair is a succession that the arbiters must decide when the zone is lost.
-func (c *Ring) Backups(now mono.Time, wish Wish) []*peer.Peer {
+func (c *Ring) Backups(_ mono.Time, wish Wish) []*peer.Peer {
 	edges, lot := c.edges, rand.Float64()
 	if len(wish.Homes) > 0 {
 		edges = c.withNeighbours
 	}
-	first := c.draw(now, wish, edges, nil, lot)
+	first := c.draw(wish, edges, nil, lot)
 	if first == nil {
 		return nil
 	}
 	if len(wish.Homes) > 0 { // so that few edges of the other zone must carry the audience's streams
 		lot = float64(affinity.Position(wish.Homes[0][0].Name)>>11) / (1 << 53)
 	}
-	second := c.draw(now, wish, c.abroad, first, lot)
+	second := c.draw(wish, c.abroad, first, lot)
 	// A first backup that could not go on with a pact in another zone would leave the session uncovered once it had taken over.
-	if second == nil || !first.Extends || !second.Extends || !second.Condition.Serving || second.Condition.Room <= 0 {
-		second = c.draw(now, wish, edges, first, rand.Float64())
+	if second == nil || second.Rests() || !first.Extends || !second.Extends || !second.Condition.Serving || second.Condition.Room <= 0 {
+		second = c.draw(wish, edges, first, rand.Float64())
 	}
 	if second == nil {
 		return []*peer.Peer{first}
@@ -132,18 +137,19 @@ func (c *Ring) Backups(now mono.Time, wish Wish) []*peer.Peer {
 // draw returns one of the best of some edges, or nil if none is usable. The session's first backup is nil if that is being drawn.
 // Among equals, the lot, which is from 0 to 1, falls on an edge in proportion to its room. So a dead edge's sessions go where they fit.
 // A session with home edges gets those, since they have its streams. homeRank has the exceptions.
-func (c *Ring) draw(now mono.Time, wish Wish, edges []*peer.Peer, first *peer.Peer, lot float64) *peer.Peer {
+// An edge that rests is better than none, since no backup can be added to a session later.
+func (c *Ring) draw(wish Wish, edges []*peer.Peer, first *peer.Peer, lot float64) *peer.Peer {
 	type share struct {
 		edge *peer.Peer
 		upTo int // the room of this and the earlier ones
 	}
 	equals, bestRank, room := make([]share, 0, maxSpread), math.MaxInt, 0
 	for _, p := range edges {
-		if !p.MayBackUp(now) || p == first || wish.OnTerms && !p.Extends {
+		if !p.Fit() || p == first || wish.OnTerms && !p.Extends {
 			continue
 		}
 		besideFirst := first != nil && p.Member.Machine == first.Member.Machine
-		r := rank(wish.Newer && !p.Extends, !p.Condition.Serving, p.Member.Machine == c.Self.Machine, p.Condition.Room <= 0, p.Abroad, p.RoundTrip > budget.MaxRoundTrip, besideFirst)
+		r := rank(wish.Newer && !p.Extends, p.Rests(), !p.Condition.Serving, p.Member.Machine == c.Self.Machine, p.Condition.Room <= 0, p.Abroad, p.RoundTrip > budget.MaxRoundTrip, besideFirst)
 		weight := p.Condition.Room
 		if len(wish.Homes) > 0 {
 			weight = c.spareRoom(p)

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/control/affinity"
 	"spillway.example/spillway/internal/edge/backup/budget"
 	"spillway.example/spillway/internal/edge/backup/message"
 	"spillway.example/spillway/internal/edge/backup/peer"
@@ -13,6 +11,7 @@ import (
 
 // This file lets sessions outlive their zone. That takes an origin and an edge outside it, and a node in a third zone,
 // since two alone could not tell each other's loss from a cut. See journal/lost-zones.md.
+// A zone of one edge and no origin needs none of this. Its loss is that edge's loss, and no sender can be cut off with it.
 
 // arbitersPerZone leaves one beside the machine of a pact's edge.
 const arbitersPerZone = 2
@@ -35,9 +34,10 @@ func (c *Ring) zoneOf(name string) *zone {
 	return c.zones[i]
 }
 
-// setZones sorts the members into zones, and orders the edges of the others.
-func (c *Ring) setZones(members []peer.Member) {
+// setZones sorts the members into zones, and lists the edges of the others in the order of this one's followers.
+func (c *Ring) setZones(members, followers []peer.Member) {
 	c.zones, c.foreign = nil, nil
+	c.alone = !c.Self.Origin && !slices.ContainsFunc(members, func(m peer.Member) bool { return m.Zone == c.Self.Zone && (m.Edge || m.Origin) })
 	for _, m := range slices.SortedFunc(slices.Values(members), func(a, b peer.Member) int {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), arbiterRank(a)-arbiterRank(b), cmp.Compare(a.Name, b.Name))
 	}) {
@@ -48,30 +48,20 @@ func (c *Ring) setZones(members []peer.Member) {
 		z.members = append(z.members, m)
 	}
 	others := len(c.zones) - rank(slices.ContainsFunc(c.zones, func(z *zone) bool { return z.name == c.Self.Zone }))
-	if c.ZoneOnly || others < 2 || !slices.ContainsFunc(members, func(m peer.Member) bool { return m.Origin && m.Zone != c.Self.Zone }) {
+	if c.ZoneOnly || c.alone || others < 2 || !slices.ContainsFunc(members, func(m peer.Member) bool { return m.Origin && m.Zone != c.Self.Zone }) {
 		c.zones = nil
 		return
 	}
-	before, home := 0, 1
-	for _, m := range members {
-		switch {
-		case !m.Edge:
-		case m.Zone != c.Self.Zone:
-			c.foreign = append(c.foreign, m)
-		default:
-			before, home = before+rank(m.Name < c.Self.Name), home+1
-		}
-	}
-	// The zone's edges begin at even steps round the others, so its loss fills those evenly.
-	slices.SortFunc(c.foreign, func(a, b peer.Member) int { return cmp.Compare(affinity.Position(a.Name), affinity.Position(b.Name)) })
-	start := before * len(c.foreign) / home
-	c.foreign = slices.Concat(c.foreign[start:], c.foreign[:start])
+	c.foreign = slices.DeleteFunc(slices.Clone(followers), func(m peer.Member) bool { return m.Zone == c.Self.Zone })
 }
+
+// Alone implements Policy.
+func (c *Ring) Alone() bool { return c.alone }
 
 func arbiterRank(m peer.Member) int { return rank(m.Absent, !m.Origin, !m.Relay, m.Edge) }
 
 // listZones lists each zone's arbiters, and the edges in other zones from which new sessions get their second backups.
-func (c *Ring) listZones(now mono.Time) {
+func (c *Ring) listZones() {
 	alive := 0
 	for _, z := range c.zones {
 		z.arbiters = z.arbiters[:0]
@@ -85,13 +75,13 @@ func (c *Ring) listZones(now mono.Time) {
 		}
 		alive += rank(z.name != c.Self.Zone && len(z.arbiters) > 0)
 	}
-	if c.abroad = c.abroad[:0]; alive >= 2 && !c.listAbroad(now, false) {
-		c.listAbroad(now, true)
+	if c.abroad = c.abroad[:0]; alive >= 2 && !c.listAbroad(false) {
+		c.listAbroad(true)
 	}
 }
 
-// listAbroad adds edges of the near zones or of the distant ones, and reports whether one has room. It looks past those that are unusable or full.
-func (c *Ring) listAbroad(now mono.Time, distant bool) bool {
+// listAbroad adds edges of the near zones or of the distant ones, and reports whether one has room. It looks past those that are unfit or full.
+func (c *Ring) listAbroad(distant bool) bool {
 	wanted, tried, roomy := max(c.spread/2, minSpread), 0, 0
 	for _, m := range c.foreign {
 		if roomy == wanted || tried == searchFactor*wanted {
@@ -99,7 +89,7 @@ func (c *Ring) listAbroad(now mono.Time, distant bool) bool {
 		}
 		if z := c.zoneOf(m.Zone); len(z.arbiters) > 0 && z.distant() == distant {
 			p := c.Peers.Need(m.Name)
-			c.abroad, tried, roomy = append(c.abroad, p), tried+1, roomy+rank(untried(p) || p.MayBackUp(now) && p.Condition.Room > 0)
+			c.abroad, tried, roomy = append(c.abroad, p), tried+1, roomy+rank(untried(p) || p.Fit() && p.Condition.Room > 0)
 		}
 	}
 	return roomy > 0

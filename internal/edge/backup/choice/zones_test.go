@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/edge/backup/message"
 	"spillway.example/spillway/internal/edge/backup/peer"
+	"spillway.example/spillway/internal/edge/lease"
 )
 
 // zoned returns a fleet with so many edges in each of the zones a, b and so on. The first two have an origin, and the rest a relay.
@@ -65,15 +65,21 @@ func TestTheSecondBackupIsInAnotherZoneOnlyIfThatLetsASessionOutliveItsOwn(t *te
 	}
 }
 
-func TestAMajorityOfAPanelBetweenZonesOutlivesAnyOne(t *testing.T) {
-	for _, fleet := range [][]peer.Member{zoned(3, 2, 0), zoned(3, 3, 3, 3), slices.Delete(zoned(1, 1, 0), 1, 2)} {
+func TestAPanelBetweenZonesDecidesForTheSideThatOutlivesTheOther(t *testing.T) {
+	pact := lease.Pact{Owner: 1, Backup: 2}
+	for _, fleet := range [][]peer.Member{zoned(3, 2, 0), zoned(3, 3, 3, 3), slices.Delete(zoned(1, 1, 0), 1, 2), slices.Delete(zoned(2, 1, 0), 2, 3)} {
 		s := settled(fleet, 0, extends)
-		backup := s.Peers.Find("edge-b0")
-		panel := s.Arbiters(backup)
-		for _, zone := range []string{"a", "b"} {
-			left := slices.DeleteFunc(slices.Clone(panel), func(a message.Arbiter) bool { return a.Voter.BreaksTies || s.Peers.Find(a.Node).Member.Zone == zone })
-			if 2*len(left) <= len(panel) {
-				t.Errorf("without zone %s, %v is left of %v", zone, left, panel)
+		arbiters := s.Arbiters(s.Peers.Find("edge-b0"))
+		for lost, survivor := range map[string]lease.Process{"a": pact.Backup, "b": pact.Owner} {
+			var panel lease.Panel
+			var votes lease.Tally
+			for i, a := range arbiters {
+				if panel[i] = (lease.Voter{Process: 9, BreaksTies: a.Voter.BreaksTies}); s.Peers.Find(a.Node).Member.Zone != lost {
+					votes[i] = survivor
+				}
+			}
+			if len(arbiters) == 0 || votes.Winner(&panel, pact) != survivor {
+				t.Errorf("without zone %s, %v does not decide", lost, arbiters)
 			}
 		}
 	}

@@ -66,6 +66,7 @@ type Condition struct {
 	Ample   int  `codec:",omitempty"` // for so many of them on the layers that they want
 	AtOnce  int  `codec:",omitempty"` // for so many of them before any layer has been lowered
 	Lasting int  `codec:",omitempty"` // for so many of them after its own audience has grown; only in a fleet with many streams
+	Busy    bool `codec:",omitempty"` // its load could hold its calls up
 }
 
 // Renewal renews a pact, and some of its sessions' leases.
@@ -74,8 +75,10 @@ type Renewal struct {
 	Panel  []Arbiter `codec:",omitempty"` // until the backup has granted a renewal
 	Node   string    `codec:",omitempty"` // the owner's name, likewise
 	Leases []Lease   `codec:",omitempty"`
-	// Allowance is how much more patience than usual both sides have, for the distance between two zones. It goes with the Panel.
+	// Allowance is how much more patience than usual the backup needs, for the distance between two zones and for the Margin. It goes with the Panel.
 	Allowance time.Duration `codec:",omitempty"`
+	// Margin is the lease.Margin in that and in the Extension. Release 0.8.0 takes it for distance, and so waits longer for a paused owner.
+	Margin time.Duration `codec:",omitempty"`
 }
 
 // Arbiter is one node of a pact's panel.

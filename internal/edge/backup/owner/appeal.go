@@ -30,11 +30,11 @@ func (c *Cover) EndProbation() {
 }
 
 // witnessed reports whether every lease that the backup can hold allows an appeal.
-func (b *bond) witnessed() bool { return b.pact.outlivesZone && b.replaced(b.unwitnessed) }
+func (b *bond) witnessed() bool { return b.pact.appealable && b.replaced(b.unwitnessed) }
 
-// MayGoAbroad reports whether a backup could take the session over after the loss of this zone.
-func (c *Cover) MayGoAbroad() bool {
-	return slices.ContainsFunc(c.pacts[:], func(t *pact) bool { return t != nil && t.outlivesZone })
+// Appealable reports whether a backup could take the session over while this zone is only cut off, and goes on.
+func (c *Cover) Appealable() bool {
+	return slices.ContainsFunc(c.pacts[:], func(t *pact) bool { return t != nil && t.appealable })
 }
 
 // MayAppeal reports whether the session waits for backups in other zones, and for nothing else that an appeal could not settle.

@@ -30,6 +30,7 @@ type backupPeer struct {
 	pact    *pact // nil unless one is open
 	resumes bool  // the next will be resumed
 
+	busyAt          mono.Time // when it last said that it was
 	newsUntil       mono.Time // it is called as often as in a pact until then
 	handshakesUntil mono.Time // a pact without sessions stays open until then
 }
@@ -38,6 +39,7 @@ type backupPeer struct {
 type peerView struct {
 	process         lease.Process
 	usable, serving bool
+	rests           bool // it gets no pact, although it can be handed sessions
 	extends, silent bool
 	far             bool  // its round trip is known to be over budget.NearRoundTrip
 	pact            *pact // nil unless it takes more sessions
@@ -64,9 +66,9 @@ func (o *Owner) records(peers []*peer.Peer) (backups []*backupPeer) {
 }
 
 // Publish lets shards see what has changed about a peer, and reports whether anything has.
-func (o *Owner) Publish(now mono.Time, of *peer.Peer) (changed bool) {
+func (o *Owner) Publish(of *peer.Peer) (changed bool) {
 	p := o.backups[of.Index]
-	view := peerView{process: p.Process, usable: o.usable(now, p), serving: p.Condition.Serving, extends: p.Extends, silent: p.Silent(), far: p.Process != 0 && p.RoundTrip > budget.NearRoundTrip}
+	view := peerView{process: p.Process, usable: p.Fit(), rests: p.Rests(), serving: p.Condition.Serving, extends: p.Extends, silent: p.Silent(), far: p.Process != 0 && p.RoundTrip > budget.NearRoundTrip}
 	if t := p.pact; t != nil {
 		t.winnable.Store(p.CouldWin(t.arbiters))
 		t.hopeless.Store((p.Gone() || p.Process != t.id.Backup) && !t.panel.CouldElect(t.id, t.id.Owner))
@@ -76,7 +78,7 @@ func (o *Owner) Publish(now mono.Time, of *peer.Peer) (changed bool) {
 		}
 	}
 	if last := p.view.Load(); view != *last {
-		if view.usable && (!last.usable || last.process != view.process) {
+		if view.usable && (!last.usable || last.rests && !view.rests || last.process != view.process) {
 			o.peers.ReviewAt, o.sweepAt = 0, 0 // sessions may have a vacant place there
 			p.resumes = true
 		}

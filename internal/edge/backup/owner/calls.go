@@ -54,14 +54,14 @@ type Demand struct {
 	InPact      bool      // a pact is to be renewed
 	Urgent      bool      // something should not wait for the next regular call
 	Awaited     bool      // nothing is urgent, but a viewer's request waits for the call
-	ExpectsNews bool      // the peer may soon have heard a viewer
+	ExpectsNews bool      // the peer may soon have heard a viewer, or end its rest
 	ProposeAt   mono.Time // when a proposal is due
 }
 
 // Demand returns that for a peer which was last called at some time.
 func (o *Owner) Demand(to *peer.Peer, calledAt mono.Time) Demand {
 	p := o.backups[to.Index]
-	d := Demand{InPact: p.pact != nil, ExpectsNews: calledAt < p.newsUntil, ProposeAt: p.proposeAt(calledAt)}
+	d := Demand{InPact: p.pact != nil, ExpectsNews: calledAt < p.newsUntil || p.Recovers(calledAt), ProposeAt: p.proposeAt(calledAt)}
 	d.Urgent = len(p.begun) > 0 || len(p.aborted) > 0 || len(p.transfers) > 0 || d.InPact && p.pact.urgent()
 	d.Awaited = !d.Urgent && d.InPact && p.pact.awaited()
 	return d
@@ -119,7 +119,9 @@ func (o *Owner) Call(now mono.Time, to *peer.Peer, request *message.Request) Cal
 // Answered takes the call's reply, after the peer has.
 func (c *Call) Answered(now mono.Time, reply *message.Reply) {
 	p := c.to
-	p.heardAt.Store(int64(now))
+	if p.heardAt.Store(int64(now)); reply.Condition.Busy {
+		p.busyAt = now
+	}
 	if reply.Process != c.process {
 		p.ended, p.transfers = nil, nil // they were for its predecessor
 	}

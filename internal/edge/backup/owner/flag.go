@@ -5,14 +5,13 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/edge/backup/budget"
 	"spillway.example/spillway/internal/edge/lease"
 )
 
 // This file is a Cover's part in going on under the viewer's flag. Package lease explains it.
 
 // flagged reports whether every lease that the backup can hold has it read the flag.
-func (b *bond) flagged() bool { return b.pact.outlivesZone && b.replaced(b.unflagged) }
+func (b *bond) flagged() bool { return b.pact.appealable && b.replaced(b.unflagged) }
 
 // replaced reports whether the backup can no longer hold the lease of some number. Zero is no lease.
 func (b *bond) replaced(number uint64) bool {
@@ -22,7 +21,7 @@ func (b *bond) replaced(number uint64) bool {
 // flagWindow is how long after its term's end the backup leaves the owner to raise the flag.
 // An owner whose backup has failed has won by the time that it would begin.
 func (t *pact) flagWindow() time.Duration {
-	return t.patience - budget.OwnerPatience + lease.FlagWithin
+	return t.allowance + lease.FlagWithin
 }
 
 // FlagWindow returns when the first of the flagged leases' terms ends, and by when the flag must be seen up. Both are mono.Never if there is no such lease, or the node is stopping.

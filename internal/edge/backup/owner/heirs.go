@@ -1,10 +1,5 @@
 package owner
 
-import (
-	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/edge/backup/budget"
-)
-
 // SetHurried says whether the edge's sessions are about to leave it. The Owner may be nil, and any goroutine may call it.
 func (o *Owner) SetHurried(hurried bool) {
 	if o != nil {
@@ -12,14 +7,8 @@ func (o *Owner) SetHurried(hurried bool) {
 	}
 }
 
-// usable reports whether sessions may turn to a peer. One whose pact has just failed gets no other for a while, but a hand-over needs none.
-// An edge in a hurry may itself be the one that answers only now and then, and must use its backups whenever it reaches them.
-func (o *Owner) usable(now mono.Time, p *backupPeer) bool {
-	if o.hurried.Load() {
-		now = now.Add(budget.PactInterval)
-	}
-	return p.MayBackUp(now)
-}
+// leaving reports whether they are, for that reason or for a drain. A hand-over needs a standby, even at a peer that rests.
+func (o *Owner) leaving() bool { return o.draining || o.hurried.Load() }
 
 // Heirs names the session's other edges, and first the one that a hand-over would go to. It returns nil if none would take it.
 func (c *Cover) Heirs() (names []string) {

@@ -61,7 +61,7 @@ func (c *Cover) Introduce(description message.Description, viewing *message.View
 		chosen = o.records(o.choice.Backups(o.loop.Clock.Look(), wish))
 	}
 	if old := o.sessions[replaced]; old != nil {
-		chosen = old.sameBackups(o.loop.Clock.Look(), chosen)
+		chosen = old.sameBackups(chosen)
 	}
 	if (wish.Stock || c.leases.postponed) && len(chosen) == 0 {
 		chosen = o.records(o.choice.Returning(o.loop.Clock.Look()))
@@ -70,9 +70,9 @@ func (c *Cover) Introduce(description message.Description, viewing *message.View
 }
 
 // sameBackups returns those of the session's backups that are usable, and fills them up from others.
-func (owned *session) sameBackups(now mono.Time, others []*backupPeer) (same []*backupPeer) {
+func (owned *session) sameBackups(others []*backupPeer) (same []*backupPeer) {
 	for _, p := range slices.Concat(owned.counted[:], others) {
-		if p != nil && p.MayBackUp(now) && len(same) < lease.MaxBackups && !slices.Contains(same, p) {
+		if p != nil && (p.MayBackUp() || slices.Contains(others, p)) && len(same) < lease.MaxBackups && !slices.Contains(same, p) {
 			same = append(same, p)
 		}
 	}
@@ -148,7 +148,7 @@ func (c *Cover) introduce(earlier *session, d *message.Description, chosen []*ba
 			owned.recalls[i+1].dueAt = mono.Now().Add(budget.PostponedBy + rand.N(budget.PostponedBy))
 			o.sweepAt = min(o.sweepAt, owned.recalls[i+1].dueAt)
 		}
-		if postponed || !p.MayBackUp(mono.Now()) {
+		if postponed || !p.MayBackUp() {
 			sent[i].refused = true
 			sent[i].release()
 		} else if p.introduce(sent[i]); l.Stock {

@@ -32,12 +32,13 @@ type leases struct {
 	flagged    bool                               // as of the latest lease
 	covered    bool                               // a backup could take over
 
-	readyAt  mono.Time // when it could first have entered a pact
-	askedAt  mono.Time
-	path     udp.Ends  // to the viewer, as of the latest lease or the one that is due
-	staleAt  mono.Time // when the backups are to be sent the session's state again
-	pressing bool      // that is not to wait for their next renewals
-	awaited  uint64    // nothing may be sent while a backup can hold a lease with a lower number
+	stoppedAt mono.Time // from when its last owner sends nothing
+	readyAt   mono.Time // when it could first have entered a pact
+	askedAt   mono.Time
+	path      udp.Ends  // to the viewer, as of the latest lease or the one that is due
+	staleAt   mono.Time // when the backups are to be sent the session's state again
+	pressing  bool      // that is not to wait for their next renewals
+	awaited   uint64    // nothing may be sent while a backup can hold a lease with a lower number
 
 	// Until heirUntil, the session is about to be handed to the backup of this rank, and so leaves the other's pact.
 	heir      lease.Rank
@@ -143,13 +144,16 @@ func (l *leases) enrol(now mono.Time, owned *session, sealed uint64) time.Durati
 	if lineup.Failures >= lease.MaxJumps {
 		return budget.RestInterval
 	}
+	if !lease.MayEnrol(now, l.stoppedAt) {
+		return budget.UpkeepInterval
+	}
 	var pacts [lease.MaxBackups]*pact
 	var places [lease.MaxBackups]int
 	waits := false
 	for r, i := range lineup.backups() {
 		p := lineup.peers[i]
 		switch t := p.view.Load().pact; {
-		case l.leaves(now, r):
+		case l.leaves(now, r), p.view.Load().rests:
 		case t != nil && l.bonds[r] == nil && !l.mayEnterYet(now, owned, r, t):
 			waits = true
 		case t != nil && t.id.Backup == lineup.Places[i].Process && (l.bonds[r] != nil || l.mayEnter(now, t)):
@@ -233,10 +237,10 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 		}
 		b := l.bonds[r]
 		next := &message.Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Path: conn.Path(), State: message.PackLater(&state), Added: state.Added, Terms: state.LeaseTerms()}
-		if next.Witnessed = state.Witnessed && b.pact.outlivesZone && b.session.lineup.Load().mayStayAt(b.place); !next.Witnessed {
+		if next.Witnessed = state.Witnessed && b.pact.appealable && b.session.lineup.Load().mayStayAt(b.place); !next.Witnessed {
 			b.unwitnessed = terms.Number
 		}
-		if state.Flagged && b.pact.outlivesZone && b.session.lineup.Load().mayStayAt(b.place) {
+		if state.Flagged && b.pact.appealable && b.session.lineup.Load().mayStayAt(b.place) {
 			next.FlagWindow = b.pact.flagWindow()
 		} else {
 			b.unflagged = terms.Number

@@ -41,8 +41,10 @@ type Owner struct {
 	pace       pace
 	recallable []*session // that await their turn
 	draining   bool
+	busyAt     mono.Time // when the edge last was
 	handedOver atomic.Int64
 	hurried    atomic.Bool
+	longTerms  atomic.Bool // as of the last review
 }
 
 // New returns an Owner without sessions. It must be told of each of the peers with Add.
@@ -62,16 +64,27 @@ func (o *Owner) Step(now mono.Time) mono.Time {
 	return next
 }
 
-// ReviewPacts ends those that could have better arbiters, for about as many sessions as will have a turn before the next review.
+// SetCondition takes the edge's own. If it drains, its sessions need their backups at once.
+func (o *Owner) SetCondition(now mono.Time, c message.Condition) {
+	if o.draining = !c.Willing; c.Busy {
+		o.busyAt = now
+	}
+}
+
+// ReviewPacts ends those that could have better arbiters or need another term, for about as many sessions as will have a turn before the next review.
 func (o *Owner) ReviewPacts(now mono.Time) {
-	room := int64(0)
+	room, late := int64(0), o.callsAreLate()
 	if o.pace.idle() {
 		room = max(budget.RepairBurst, int64(len(o.sessions))*int64(budget.ReviewInterval)/int64(budget.RepairWithin))
 	}
 	for p := range o.peers.All() {
-		room -= o.backups[p.Index].reviewPact(now, room > 0)
+		room -= o.backups[p.Index].reviewPact(now, room > 0, late)
 	}
+	o.longTerms.Store(o.anyBackup(func(p *backupPeer) bool { return p.pact != nil && p.pact.margin > 0 }))
 }
+
+// HasLongTerms reports whether a pact has a lease.Margin. The Owner may be nil, and any goroutine may call it.
+func (o *Owner) HasLongTerms() bool { return o != nil && o.longTerms.Load() }
 
 // Idle reports whether the edge has no open pact, and has delivered every session that it handed over.
 func (o *Owner) Idle() bool {

@@ -65,12 +65,9 @@ func (o *Owner) callsAreLate() bool {
 	return late > 0 && 2*late >= all
 }
 
-// SetDraining says whether the edge drains. Its sessions then need their backups at once.
-func (o *Owner) SetDraining(draining bool) { o.draining = draining }
-
 // takesTurn reports whether a session may be given a backup again now. One that must leave this edge needs no turn.
 func (o *Owner) takesTurn(owned *session) bool {
-	return o.draining || o.hurried.Load() || owned.unseated || owned.lineup.Load().interim() || o.pace.take()
+	return o.leaving() || owned.unseated || owned.lineup.Load().interim() || o.pace.take()
 }
 
 // mayEnterYet has a session that was playing before a pact was resumed take its turn, if its other backup covers it meanwhile.

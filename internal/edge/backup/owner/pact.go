@@ -4,7 +4,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"spillway.example/spillway/internal/base/mailbox"
 	"spillway.example/spillway/internal/base/mono"
@@ -17,11 +16,12 @@ import (
 
 // pact is the owner's record of an open pact and its sessions.
 type pact struct {
-	id           lease.Pact
-	arbiters     []message.Arbiter
-	patience     time.Duration // after which the owner claims it
-	outlivesZone bool          // its backup could win it after the loss of the owner's whole zone, if it could call the other arbiters
-	resumed      bool          // its backup has been away, or the last pact was ended for this one. Sessions take turns to enter it
+	id       lease.Pact
+	arbiters []message.Arbiter
+	timing
+	outlivesZone bool // its backup could win it after the loss of the owner's whole zone, if it could call the other arbiters
+	appealable   bool // that zone may also go on by itself, so the pact's sessions may use flags and appeals
+	resumed      bool // its backup has been away, or the last pact was ended for this one. Sessions take turns to enter it
 
 	// Shards use these.
 	until       atomic.Int64                   // as lease.Owner.SendUntil
@@ -82,7 +82,7 @@ func (p *backupPeer) tendPact(now mono.Time) mono.Time {
 	if p.pact != nil {
 		next = p.defendPact(now)
 	}
-	if p.wanted.Swap(false) && p.pact == nil && p.MayBackUp(now) {
+	if p.wanted.Swap(false) && p.pact == nil && p.MayBackUp() {
 		p.openPact(now)
 	}
 	t := p.pact
@@ -107,9 +107,9 @@ func (p *backupPeer) tendPact(now mono.Time) mono.Time {
 // defendPact claims the open pact if the backup is silent, and closes it once it is decided. It returns when it next has something to do.
 func (p *backupPeer) defendPact(now mono.Time) mono.Time {
 	o, t := p.owner, p.pact
-	winner, next := t.panel.Press(now, o.loop.Clock.After(t.renewedAt, t.patience), t.id, o.config.Process)
+	winner, next := t.panel.Press(now, o.loop.Clock.After(t.renewedAt, p.patience()), t.margin, t.id, o.config.Process)
 	if winner == o.config.Process && p.side.State() == lease.Open {
-		p.LostPact(now, t.openedAt.Add(budget.PactInterval))
+		p.LostPact(now, t.openedAt)
 		p.newsUntil = now.Add(budget.NewsTime)
 		o.config.Log.Info("a backup edge does not answer; its sessions turn to their next", "backup", p.Name, "sessions", t.size())
 	}
@@ -132,27 +132,25 @@ func (p *backupPeer) defendPact(now mono.Time) mono.Time {
 func (p *backupPeer) openPact(now mono.Time) {
 	o := p.owner
 	arbiters := o.choice.Arbiters(p.Peer)
-	var extension, longerPatience time.Duration
-	if p.CoversZone() {
-		extension, longerPatience = budget.Extension(p.Distance())
-	}
-	p.side.Open(now, o.config.Process, p.Process, extension)
+	timing := p.timingFor(now)
+	p.side.Open(now, o.config.Process, p.Process, timing.extension+timing.margin)
 	p.pact = &pact{
 		id: p.side.Pact(), arbiters: arbiters, panel: o.peers.NewPanel(arbiters), bonds: map[message.HoldID]*bond{},
-		patience: budget.OwnerPatience + longerPatience, outlivesZone: p.Extends && o.peers.CouldWinAlone(p.Peer, arbiters, nil),
+		timing: timing, outlivesZone: p.Extends && o.peers.CouldWinAlone(p.Peer, arbiters, nil),
 		usedAt: now, openedAt: now, renewedAt: o.loop.Clock.Now(), closed: make(chan struct{}), resumed: p.resumes,
 	}
-	p.resumes = false
+	p.pact.appealable, p.resumes = p.pact.outlivesZone && !o.choice.Alone(), false
 }
 
-// reviewPact ends an open pact, if it may, whose sessions would then get a better panel. It returns how many those are.
-func (p *backupPeer) reviewPact(now mono.Time, mayEnd bool) (sessions int64) {
+// reviewPact ends an open pact, if it may, whose sessions would then get a better panel or term. It returns how many those are.
+// While the edge's calls are late, one arbiter only seems nearer than another.
+func (p *backupPeer) reviewPact(now mono.Time, mayEnd, late bool) (sessions int64) {
 	t := p.pact
 	if t == nil {
 		return 0
 	}
 	t.panel.KeepInTouch()
-	if now.Sub(t.openedAt) >= budget.LeastPactAge && p.owner.choice.HasBetterArbiters(p.Peer, t.arbiters) && mayEnd {
+	if now.Sub(t.openedAt) >= budget.LeastPactAge && (p.owner.choice.HasBetterArbiters(p.Peer, t.arbiters) && !late || p.outdatesTerm(now)) && mayEnd {
 		t.ending, p.resumes = true, true
 		return t.size()
 	}
@@ -178,7 +176,7 @@ func (t *pact) renewal(r lease.Renewal, node string) *message.Renewal {
 		return renewal
 	}
 	if !t.renewed {
-		renewal.Panel, renewal.Node, renewal.Allowance = t.arbiters, node, t.patience-budget.OwnerPatience
+		renewal.Panel, renewal.Node, renewal.Allowance, renewal.Margin = t.arbiters, node, t.allowance+t.margin, t.margin
 	}
 	renewal.Leases = make([]message.Lease, min(len(t.asks), message.MaxLeases))
 	for i := range renewal.Leases {

@@ -65,7 +65,7 @@ func (o *Owner) restore(now mono.Time, owned *session) (done bool) {
 		if tries.pause == 0 && now < tries.dueAt { // its first call has been postponed
 			o.sweepAt = min(o.sweepAt, tries.dueAt)
 		}
-		if p.Need(); l.Places[i].Process == p.Process || owned.introducing > 0 || now < tries.dueAt || !p.MayBackUp(now) || !p.keepsTo(owned.description) {
+		if p.Need(); l.Places[i].Process == p.Process || owned.introducing > 0 || now < tries.dueAt || !p.Fit() || p.Rests() && !o.leaving() || !p.keepsTo(owned.description) {
 			continue
 		}
 		paths := l.Places[i].Paths

@@ -75,13 +75,15 @@ func (l *lineup) others() iter.Seq2[lease.Rank, int] {
 	}
 }
 
-// backups yields those of the others at which a usable edge stands by.
+// backups yields those of the others at which a usable edge stands by. Those that rest come last.
 func (l *lineup) backups() iter.Seq2[lease.Rank, int] {
 	return func(yield func(lease.Rank, int) bool) {
-		for r, i := range l.others() {
-			place, view := &l.Places[i], l.peers[i].view.Load()
-			if view.usable && view.process == place.Process && !place.Recalled && !yield(r, i) {
-				return
+		for _, rests := range [...]bool{false, true} {
+			for r, i := range l.others() {
+				place, view := &l.Places[i], l.peers[i].view.Load()
+				if view.usable && view.rests == rests && view.process == place.Process && !place.Recalled && !yield(r, i) {
+					return
+				}
 			}
 		}
 	}

@@ -81,9 +81,10 @@ func (n *Panel) Worn(now mono.Time, pact lease.Pact) bool {
 //
 // A side claims only once enough arbiters to decide the pact have answered it during the silence. One that can send but not hear
 // would otherwise win and never learn it, and one that reaches too few would use up votes that the other needs.
-func (n *Panel) Press(now, due mono.Time, pact lease.Pact, side lease.Process) (winner lease.Process, next mono.Time) {
-	if now < due.Add(-budget.ProbeLead) {
-		n.probedAt, next = 0, due.Add(-budget.ProbeLead)
+// It calls them sooner by half of the pact's margin, since they may be late too.
+func (n *Panel) Press(now, due mono.Time, margin time.Duration, pact lease.Pact, side lease.Process) (winner lease.Process, next mono.Time) {
+	if probeAt := due.Add(-budget.ProbeLead - margin/2); now < probeAt {
+		n.probedAt, next = 0, probeAt
 	} else if heard := n.probe(now, pact, side); now < due {
 		next = due
 	} else if next = mono.Never; heard {

@@ -37,6 +37,7 @@ type Backup struct {
 	edge   Edge
 
 	owners   map[lease.Process]*ownerState // the edges that it backs up
+	past     map[lease.Process]pastOwner   // those that it has
 	replicas map[string]*replica           // the sessions that it backs up
 	arriving map[string]*replica           // those that it has won, and has yet to seat or pass on
 	promises map[message.HoldID]*promise
@@ -53,7 +54,8 @@ type Backup struct {
 func New(config Config, l *loop.Loop, peers *peer.Set) *Backup {
 	return &Backup{
 		config: config, loop: l, peers: peers, holds: config.LastHold,
-		owners: map[lease.Process]*ownerState{}, replicas: map[string]*replica{}, arriving: map[string]*replica{}, promises: map[message.HoldID]*promise{},
+		owners: map[lease.Process]*ownerState{}, past: map[lease.Process]pastOwner{},
+		replicas: map[string]*replica{}, arriving: map[string]*replica{}, promises: map[message.HoldID]*promise{},
 	}
 }
 
@@ -63,8 +65,11 @@ func (b *Backup) Attach(edge Edge) { b.edge = edge }
 // Watch claims the pacts of owners that have fallen silent. It returns when it next has something to do.
 func (b *Backup) Watch(now mono.Time) mono.Time {
 	next := mono.Never
-	for _, o := range b.owners {
-		next = min(next, b.watch(now, o))
+	for process, o := range b.owners {
+		if next = min(next, b.watch(now, o)); b.isPast(now, o) {
+			b.past[process] = pastOwner{o.side, o.serial}
+			delete(b.owners, process)
+		}
 	}
 	return min(next, b.expect(now))
 }

@@ -32,11 +32,16 @@ func (b *Backup) expect(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	count := 0
-	for _, sessions := range [...]map[string]*replica{b.replicas, b.arriving} {
-		for _, r := range sessions {
-			if slices.Contains(silent, r.owner) && b.mayLowerFor(now, r) {
+	for _, o := range silent {
+		for _, r := range o.replicas {
+			if b.mayLowerFor(now, r) {
 				count++
 			}
+		}
+	}
+	for _, r := range b.arriving {
+		if slices.Contains(silent, r.owner) && b.mayLowerFor(now, r) {
+			count++
 		}
 	}
 	b.expected.Store(int64(count))
@@ -46,13 +51,13 @@ func (b *Backup) expect(now mono.Time) mono.Time {
 
 // mayLowerFor reports false while the keyframe that lower layers take would come too early for a session. Its sender could not be asked again for 2 s.
 func (b *Backup) mayLowerFor(now mono.Time, r *replica) bool {
-	return now >= b.silentAt(r.owner, lease.Term+lease.RenewInterval) || now.Sub(b.edge.SenderHeardAt(r.description)) > budget.StallGap
+	return now >= b.silentAt(r.owner, lease.Term+r.owner.margin+lease.RenewInterval) || now.Sub(b.edge.SenderHeardAt(r.description)) > budget.StallGap
 }
 
 // silentWithItsZone reports whether an owner in another zone has lately fallen silent, together with all others there that this edge backs up.
 func (b *Backup) silentWithItsZone(now mono.Time, o *ownerState) (together bool) {
 	last := b.loop.Clock.After(o.heardAt, 0)
-	if o.zone == "" || o.side.State() == lease.Lost || now.Sub(last) < budget.StallGap || now >= b.silentAt(o, budget.ExpectedWithin) {
+	if o.zone == "" || o.side.State() == lease.Lost || now.Sub(last) < budget.StallGap || now >= b.silentAt(o, budget.ExpectedWithin+o.margin) {
 		return false
 	}
 	for _, other := range b.owners {

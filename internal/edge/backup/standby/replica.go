@@ -68,10 +68,27 @@ func (r *replica) restart(o *ownerState, d *message.Description) {
 	r.description, o.reached = d, append(o.reached, message.Reached{Hold: r.id, Paths: r.paths})
 }
 
+// keep lists a replica under the owner that has last spoken of it.
+func (b *Backup) keep(r *replica, o *ownerState) {
+	if b.remove(r); o.replicas == nil {
+		o.replicas = map[string]*replica{}
+	}
+	r.owner, b.replicas[r.id.Session], o.replicas[r.id.Session] = o, r, r
+}
+
+// remove takes the session of a replica off those lists.
+func (b *Backup) remove(r *replica) {
+	if listed := b.replicas[r.id.Session]; listed != nil {
+		listed.owner.stake = stake{}
+		delete(listed.owner.replicas, r.id.Session)
+		delete(b.replicas, r.id.Session)
+	}
+}
+
 // drop forgets a replica for good, which spends its hold.
 func (b *Backup) drop(r *replica) {
 	if b.replica(r.id) != nil {
-		delete(b.replicas, r.id.Session)
+		b.remove(r)
 		r.owner.spent = append(r.owner.spent, r.id)
 	}
 }

@@ -17,8 +17,10 @@ func (b *Backup) Admit(request *message.Request) bool {
 		if request.Begun == nil && request.Ended == nil && request.Proposals == nil && request.Transfers == nil && request.Renewal == nil {
 			return false
 		}
-		o = new(ownerState)
+		past := b.past[request.From]
+		o = &ownerState{side: past.side, serial: past.serial}
 		b.owners[request.From] = o
+		delete(b.past, request.From)
 	}
 	if !o.admit(request) {
 		return false
@@ -95,7 +97,7 @@ func (b *Backup) standBy(o *ownerState, introduction message.Introduction) uint6
 	if r.standby, err = b.edge.StandBy(d, r); err != nil {
 		return 0
 	}
-	if b.replicas[d.Session] = r; len(introduction.Paths) > 0 {
+	if b.keep(r, o); len(introduction.Paths) > 0 {
 		r.standby.Recall(introduction.Paths, introduction.Selected)
 	}
 	return r.id.Number
@@ -113,7 +115,7 @@ func (b *Backup) renew(now mono.Time, o *ownerState, renewal *message.Renewal, r
 		return
 	}
 	if pact != earlier {
-		o.panel, o.node, o.allowance = b.peers.NewPanel(renewal.Panel), renewal.Node, renewal.Allowance
+		o.panel, o.node, o.allowance, o.margin = b.peers.NewPanel(renewal.Panel), renewal.Node, renewal.Allowance-renewal.Margin, renewal.Margin
 		if o.zone = b.peers.ForeignZone(o.node); o.zone != "" {
 			b.expectAt = now
 		}
@@ -126,10 +128,12 @@ func (b *Backup) renew(now mono.Time, o *ownerState, renewal *message.Renewal, r
 			reply.Spent = append(reply.Spent, l.Hold)
 		} else if r.hold.Raise(pact, l.Limit, l.Number, l.Withdrawn) {
 			b.followViewer(r, l.Path.Peer, r.owner == o)
-			if r.owner != o && r.paths != nil {
-				o.reached = append(o.reached, message.Reached{Hold: r.id, Paths: r.paths})
+			if r.owner != o {
+				if b.keep(r, o); r.paths != nil {
+					o.reached = append(o.reached, message.Reached{Hold: r.id, Paths: r.paths})
+				}
 			}
-			if r.owner = o; r.latest.Limit == 0 {
+			if r.latest.Limit == 0 {
 				r.standby.ExpectCheck()
 				b.findViewer(r, l.Path.Peer)
 			}

@@ -20,6 +20,7 @@ import (
 type contest struct {
 	won        lease.Inheritance
 	wonAt      loop.RunTime
+	margin     time.Duration // of that pact's term
 	patience   time.Duration // for which the succession is left to the other backup
 	succession message.Packed[message.Succession]
 	replicas   []*replica
@@ -33,18 +34,18 @@ func (b *Backup) inherit(o *ownerState, won lease.Inheritance) {
 	if won == (lease.Inheritance{}) {
 		return
 	}
-	bySuccession, incomplete := map[string]*contest{}, b.lacksSessions(won.Pact)
-	for _, r := range append(slices.Collect(maps.Values(b.replicas)), o.lapsed...) {
+	bySuccession, incomplete := map[string]*contest{}, o.lacksSessions(won.Pact)
+	for _, r := range append(slices.Collect(maps.Values(o.replicas)), o.lapsed...) {
 		if r.hold.Pact() != won.Pact {
 			continue
 		}
 		key := string(r.latest.Succession.Bytes())
 		c := bySuccession[key]
 		if c == nil {
-			c = &contest{won: won, wonAt: b.loop.Clock.Now(), succession: r.latest.Succession}
+			c = &contest{won: won, wonAt: b.loop.Clock.Now(), margin: o.margin, succession: r.latest.Succession}
 			if r.latest.Rank != lease.First {
-				if c.patience = budget.SecondPatience; o.allowance > 0 {
-					b.yieldToFirst(c, r.latest.Lineup)
+				if c.patience = budget.SecondPatience; o.zone != "" {
+					b.yieldToFirst(c, o.zone, r.latest.Lineup)
 				}
 			} else if incomplete {
 				c.patience = 2 * budget.SecondPatience
@@ -56,11 +57,11 @@ func (b *Backup) inherit(o *ownerState, won lease.Inheritance) {
 	b.loop.Kick()
 }
 
-// yieldToFirst has a backup in another zone outwait the first, if that one's machine still runs it. The first may be slow
-// to claim because it must lower layers, and its viewers are better off in their own zone.
-func (b *Backup) yieldToFirst(c *contest, l *message.Lineup) {
+// yieldToFirst has a backup in another zone outwait a first one in the owner's, if that one's machine still runs it.
+// The first may be slow to claim because it must lower layers, and its viewers are better off in their own zone.
+func (b *Backup) yieldToFirst(c *contest, zone string, l *message.Lineup) {
 	for i := 0; l != nil && i < len(l.Places); i++ {
-		if node := l.Places[i].Node; i != l.Owner && node != b.config.Name {
+		if node := l.Places[i].Node; i != l.Owner && b.peers.ForeignZone(node) == zone {
 			b.config.Connect(node, func() { c.patience = budget.StallPatience })
 		}
 	}
@@ -68,8 +69,8 @@ func (b *Backup) yieldToFirst(c *contest, l *message.Lineup) {
 
 // lacksSessions reports whether the owner failed while it was bringing sessions from an earlier pact into this one.
 // Their other backup has them all, and can take none of them over if this edge wins the succession.
-func (b *Backup) lacksSessions(pact lease.Pact) bool {
-	for _, r := range b.replicas {
+func (o *ownerState) lacksSessions(pact lease.Pact) bool {
+	for _, r := range o.replicas {
 		if held := r.hold.Pact(); held.Owner == pact.Owner && held.Serial < pact.Serial && r.latest.Rank == lease.First {
 			return true
 		}
@@ -92,7 +93,7 @@ func (b *Backup) Contest(now mono.Time) (takeovers []*Takeover, next mono.Time) 
 				b.awaitSender(r, c.won)
 			case r.hold.Inherit(c.won.Pact):
 				t := b.takeover(r, c.won.StoppedAt, false)
-				t.migration.UnopposedAt, takeovers = r.owner.unopposedAt(c.won.Pact), append(takeovers, t)
+				t.margin, t.migration.UnopposedAt, takeovers = c.margin, r.owner.unopposedAt(c.won.Pact), append(takeovers, t)
 			}
 		}
 		return true

@@ -73,11 +73,12 @@ type Takeover struct {
 	passOnUntil mono.Time // zero if this edge has heard the viewer
 	flag        flagCheck
 	wonAt       mono.Time
+	margin      time.Duration // of the term of the pact that it has won
 }
 
 // takeover turns a replica into a session of this edge.
 func (b *Backup) takeover(r *replica, stoppedAt mono.Time, handedOver bool) *Takeover {
-	delete(b.replicas, r.id.Session)
+	b.remove(r)
 	l := b.succeed(&r.latest, r.paths, handedOver)
 	if l.Renominations > 0 || l.Owner < l.Selected && message.IsPion(r.description.Remote.Credentials) {
 		l.Renominations++
@@ -156,6 +157,11 @@ func (t *Takeover) seat() error {
 		if err := errors.Join(r.description.Viewing.Unpack(m.Viewing), r.latest.State.Unpack(&m.State)); err != nil {
 			r.standby.Close()
 			return err
+		}
+		for _, streams := range [...][]message.Stream{m.Streams, m.Late} {
+			for i := range streams {
+				streams[i].Place.Margin = t.margin
+			}
 		}
 	}
 	taker, ok := m.Arrival.Taker()

@@ -26,7 +26,7 @@ func (b *Backup) leavesToAppeal(r *replica, stoppedAt mono.Time) bool {
 		return false
 	}
 	silence := stoppedAt.Sub(b.edge.SenderHeardAt(r.description))
-	return silence > 0 && silence < budget.SilentWithOwner+2*r.owner.allowance
+	return silence > 0 && silence < budget.SilentWithOwner+r.owner.margin+2*r.owner.allowance
 }
 
 // awaitSender keeps such a session. It waits together with those of the same pact and stream.

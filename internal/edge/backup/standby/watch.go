@@ -15,13 +15,17 @@ import (
 
 // This file decides when a backup takes an owner for failed.
 
-// ownerState is what is known of an edge whose sessions this one backs up. It is kept for good, so that a pact which has ended is never opened again.
+// ownerState is what is known of an edge whose sessions this one backs up.
 type ownerState struct {
+	replicas map[string]*replica // of which it has been the last to speak
+	stake    stake
+
 	node      string
 	zone      string // empty if it is this edge's own
 	side      lease.Backup
 	panel     *peer.Panel   // of the latest pact
-	allowance time.Duration // likewise
+	allowance time.Duration // likewise, for the distance
+	margin    time.Duration // and for late calls
 	unheard   []*peer.Peer  // the arbiters of this pact and earlier ones whose latest calls have failed
 
 	news              // that it has yet to be told
@@ -30,7 +34,6 @@ type ownerState struct {
 	lapsed []*replica // since that reply
 
 	calledAt   loop.RunTime    // its latest request
-	emptyAsOf  loop.RunTime    // the request after which its pact was last found to have no session
 	heardAt    loop.RunTime    // its latest renewal
 	stalledAt  mono.Time       // when it last came back from a stall
 	connection context.Context // of its latest renewal
@@ -40,6 +43,44 @@ type ownerState struct {
 
 	grantedAt  mono.Time // its latest renewal, if that was granted
 	completeAt mono.Time // all the changes to leases that it had made by then have come; zero if that is not known
+}
+
+// pastOwner is what is kept of that for good, so that a pact which has ended is never opened again, and no late request is heeded.
+type pastOwner struct {
+	side   lease.Backup
+	serial uint64
+}
+
+// isPast reports whether an owner has left nothing here, and has not called for a long time.
+func (b *Backup) isPast(now mono.Time, o *ownerState) bool {
+	return o.side.State() != lease.Open && len(o.replicas) == 0 && now >= b.loop.Clock.After(o.calledAt, budget.AbandonAfter)
+}
+
+// stake is what a backup could gain by winning an owner's pact.
+type stake struct {
+	serial   uint64                // of the request after which it was counted
+	sessions [lease.MaxBackups]int // in the pact, by this edge's rank
+	unkeyed  int                   // whose handshakes it would abort
+}
+
+// atStake counts that once for each silence, since every step asks for it under the lock with which renewals are granted.
+func (o *ownerState) atStake() stake {
+	if o.stake.serial != o.serial {
+		o.stake = stake{serial: o.serial}
+		for _, r := range o.replicas {
+			switch {
+			case r.hold.Pact() != o.side.Pact():
+			case r.latest.Rank == lease.First:
+				o.stake.sessions[lease.First]++
+			default:
+				o.stake.sessions[lease.Second]++
+			}
+			if !r.connected {
+				o.stake.unkeyed++
+			}
+		}
+	}
+	return o.stake
 }
 
 // noteRenewal is called before noteConnection. A connection has one call at a time, so a renewal was sent after the one before was answered.
@@ -76,7 +117,10 @@ func (b *Backup) heardFrom(now mono.Time, o *ownerState, continues bool) {
 
 // probeMachine finds out whether a silent owner's process still exists, if that is due. Otherwise it returns when it will be.
 func (b *Backup) probeMachine(now mono.Time, o *ownerState) mono.Time {
-	if due := b.silentAt(o, budget.ConnectAfter-o.allowance/2); now < due { // a half is a round trip or more
+	if budget.BackupPatience+o.margin >= budget.PausePatience {
+		return mono.Never
+	}
+	if due := b.silentAt(o, budget.ConnectAfter+o.margin-o.allowance/2); now < due { // a half is a round trip or more
 		return due
 	}
 	if !o.probed && o.closedAt == 0 {
@@ -112,7 +156,7 @@ func (b *Backup) watch(now mono.Time, o *ownerState) mono.Time {
 		return mono.Never
 	}
 	pact := o.side.Pact()
-	winner, next := o.panel.Press(now, b.claimAt(now, o), pact, b.config.Process)
+	winner, next := o.panel.Press(now, b.claimAt(now, o), o.margin, pact, b.config.Process)
 	if winner == 0 && now >= b.loop.Clock.After(o.heardAt, budget.AbandonAfter) {
 		winner = pact.Owner // giving a pact up is always safe
 	}
@@ -122,19 +166,19 @@ func (b *Backup) watch(now mono.Time, o *ownerState) mono.Time {
 	return min(next, b.probeMachine(now, o), now.NextBeat(lease.RenewInterval)) // the clock sees a stall only if a step is due in it
 }
 
-// claimAt returns when to claim an owner's open pact, unless a renewal comes first.
+// claimAt returns when to claim an owner's open pact, unless a renewal comes first. A long term already outlasts a pause or a stall.
 func (b *Backup) claimAt(now mono.Time, o *ownerState) mono.Time {
-	due := b.silentAt(o, budget.BackupPatience)
+	due := b.silentAt(o, budget.BackupPatience+o.margin)
 	if o.paused && o.closedAt == 0 {
-		due = b.silentAt(o, budget.PausePatience)
+		due = max(due, b.silentAt(o, budget.PausePatience))
 	}
-	if now.Sub(max(o.stalledAt, b.loop.Clock.WokeAt())) < budget.StallMemory || now >= due && !b.canCarry(o.side.Pact()) {
-		due = b.silentAt(o, budget.StallPatience)
+	if now.Sub(max(o.stalledAt, b.loop.Clock.WokeAt())) < budget.StallMemory || now >= due && !b.canCarry(o) {
+		due = max(due, b.silentAt(o, budget.StallPatience))
 	}
 	if o.closedAt != 0 {
-		due = min(due, max(b.silentAt(o, budget.ClosedPatience), b.loop.Clock.After(o.closedAt, budget.RedialTime+o.allowance)))
+		due = min(due, max(b.silentAt(o, budget.ClosedPatience+o.margin), b.loop.Clock.After(o.closedAt, budget.RedialTime+o.allowance)))
 	}
-	if now >= due && (b.hasNothingAtStake(o) || o.closedAt == 0 && b.isShut() && now < b.silentAt(o, budget.StockWait)) {
+	if now >= due && (o.hasNothingAtStake() || o.closedAt == 0 && b.isShut() && now < b.silentAt(o, budget.StockWait)) {
 		return mono.Never
 	}
 	return due
@@ -148,34 +192,13 @@ func (b *Backup) isShut() bool {
 
 // hasNothingAtStake reports whether this edge could neither take over nor abort any session by winning an owner's pact.
 // The owner may have entered sessions whose leases have been lost on the way, and would have to drop those.
-func (b *Backup) hasNothingAtStake(o *ownerState) bool {
-	if o.emptyAsOf == o.calledAt {
-		return true
-	}
-	for _, r := range b.replicas {
-		if r.hold.Pact() == o.side.Pact() || r.owner == o && !r.connected {
-			return false
-		}
-	}
-	o.emptyAsOf = o.calledAt
-	return true
-}
+func (o *ownerState) hasNothingAtStake() bool { return o.atStake() == stake{serial: o.serial} }
 
 // canCarry reports whether this edge has a feed, and room for the sessions of a pact. Those of which it is
 // the second backup would go to other edges, which it takes to have as much room as itself.
-func (b *Backup) canCarry(pact lease.Pact) bool {
-	var first, second int
-	for _, r := range b.replicas {
-		switch {
-		case r.hold.Pact() != pact:
-		case r.latest.Rank == lease.First:
-			first++
-		default:
-			second++
-		}
-	}
-	condition := b.edge.Condition()
-	return condition.Serving && condition.AtOnce >= max(first, second)
+func (b *Backup) canCarry(o *ownerState) bool {
+	condition, sessions := b.edge.Condition(), o.atStake().sessions
+	return condition.Serving && condition.AtOnce >= slices.Max(sessions[:])
 }
 
 // reviewArbiters keeps in touch with an owner's arbiters, and notes those that do not answer. The owner may take
@@ -199,8 +222,8 @@ func (b *Backup) abortUnkeyed(o *ownerState) {
 	calledAt := o.calledAt
 	time.AfterFunc(budget.AbortDelay, func() {
 		b.loop.Post(func() {
-			for _, r := range b.replicas {
-				if r.owner == o && o.calledAt == calledAt && !r.connected && r.description.Stagger >= message.NeverAsks {
+			for _, r := range o.replicas {
+				if o.calledAt == calledAt && !r.connected && r.description.Stagger >= message.NeverAsks {
 					b.drop(r)
 					r.standby.Abort()
 				}
