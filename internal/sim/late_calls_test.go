@@ -105,7 +105,7 @@ func edgeDiesUnderALongTerm(w *world) {
 	w.expectCalm(others, began, "at another edge's death")
 
 	w.leave(crowd)
-	crowd = w.arrive(4, time.Second)
+	w.arrive(4, time.Second)
 	time.Sleep(budget.RiskMemory + 10*time.Second)
 	for _, s := range w.edges {
 		if s != edge && s.node.HasLongTerms() {
