@@ -27,11 +27,16 @@ type airing struct {
 
 	delay                  time.Duration // what a bidder has asked for
 	delayUntil, yieldUntil mono.Time
+	askFrom                mono.Time // an earlier keyframe would be of no use to a lost zone's viewers, and would use up their request
 }
 
 // goOnAir begins a publication at the first held frame, with an epoch above all that were heard of.
 func (s *Sender) goOnAir(now mono.Time, wall time.Time) {
 	o, r, key := s.origin, s.record, s.held[0]
+	var askFrom mono.Time
+	if term := s.lostEdgesTerm(now); term > 0 { // it may be starting at a keyframe of its own
+		askFrom = s.candidate.ShownUntil(now).Add(term + splice.UnknownLag)
+	}
 	joint := s.candidate.Start(now, wall, key.arrived, key.captured, o.wokeAt)
 	o.log.Debug("going on air", "stream", r.Stream, "follows", joint.Follows, "lead", joint.Lead.Duration(), "held", now.Sub(key.arrived))
 	r.Epoch = wire.Epoch{
@@ -49,7 +54,7 @@ func (s *Sender) goOnAir(now mono.Time, wall time.Time) {
 	}
 	s.enter(onAir)
 	s.campaign, s.standing.outrankedSince = campaign{approachedAt: s.campaign.approachedAt}, 0
-	s.airing = airing{epoch: r.Epoch, cutoff: s.provenCutoff(), shift: joint.Start - key.Position, floor: joint.Floor}
+	s.airing = airing{epoch: r.Epoch, cutoff: s.provenCutoff(), shift: joint.Start - key.Position, floor: joint.Floor, askFrom: askFrom}
 	s.airing.feed = o.feeds.Begin(now, r, catalog.Span{Epoch: r.Epoch, StartedAt: now, FrameAt: key.arrived}, *s.source(), joint)
 	s.updateContest(now)
 }

@@ -130,7 +130,7 @@ func (s *Sender) Poll(now mono.Time, wall time.Time, sending Sending) Orders {
 
 	orders := Orders{State: signal.Starting, Shared: s.sharesEncoder(now), Silent: s.origin.around.Unheard()}
 	if s.Airing() {
-		orders.State, orders.MayAsk, orders.Wanted = signal.OnAir, true, s.Wanted(now)|uint8(keyframe.All&^s.airing.opened)
+		orders.State, orders.MayAsk, orders.Wanted = signal.OnAir, now >= s.airing.askFrom, s.Wanted(now)|uint8(keyframe.All&^s.airing.opened)
 		if orders.Taken = s.airing.taken; s.state == onAir && now >= s.airing.delayUntil && len(s.held) == 0 {
 			orders.Settled = uint8(s.airing.opened)
 		}
