@@ -34,8 +34,8 @@ type airing struct {
 func (s *Sender) goOnAir(now mono.Time, wall time.Time) {
 	o, r, key := s.origin, s.record, s.held[0]
 	var askFrom mono.Time
-	if term := s.lostEdgesTerm(now); term > 0 { // it may be starting at a keyframe of its own
-		askFrom = s.candidate.ShownUntil(now).Add(term + splice.UnknownLag)
+	if s.lostEdgesTerm(now) > 0 { // it may be starting at a keyframe of its own
+		askFrom = s.followsFrom(now)
 	}
 	joint := s.candidate.Start(now, wall, key.arrived, key.captured, o.wokeAt)
 	o.log.Debug("going on air", "stream", r.Stream, "follows", joint.Follows, "lead", joint.Lead.Duration(), "held", now.Sub(key.arrived))

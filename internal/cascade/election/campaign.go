@@ -223,8 +223,13 @@ func (s *Sender) nextKeyframeFollows(now mono.Time) bool {
 	if c := &s.campaign; c.bid.Against != 0 {
 		return s.arrivals.frameAt == 0 || now.Sub(c.delaySince) > c.bid.Delay
 	}
-	// What makes a keyframe slower than other frames comes after its capture, so it does not count here.
-	return now.Sub(s.candidate.ShownUntil(now)) > splice.UnknownLag+s.arrivals.frameLag+s.candidate.Trail()+hop.BeatInterval+s.lostEdgesTerm(now)
+	return now > s.followsFrom(now)
+}
+
+// followsFrom returns from when that is so, for a stream whose sender has gone.
+// What makes a keyframe slower than other frames comes after its capture, so it does not count here.
+func (s *Sender) followsFrom(now mono.Time) mono.Time {
+	return s.candidate.ShownUntil(now).Add(splice.UnknownLag + s.arrivals.frameLag + s.candidate.Trail() + hop.BeatInterval + s.lostEdgesTerm(now))
 }
 
 // lostEdgesTerm returns for how long the edges of a zone that was lost with the last origin may have gone on showing its frames, as far as their backups know.

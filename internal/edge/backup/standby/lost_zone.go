@@ -50,8 +50,12 @@ func (b *Backup) expect(now mono.Time) mono.Time {
 }
 
 // mayLowerFor reports false while the keyframe that lower layers take would come too early for a session. Its sender could not be asked again for 2 s.
+// Once it has said yes it keeps to that, or a new sender's first keyframe would have the layers raised again just before the sessions come.
 func (b *Backup) mayLowerFor(now mono.Time, r *replica) bool {
-	return now >= b.silentAt(r.owner, lease.Term+r.owner.margin+lease.RenewInterval) || now.Sub(b.edge.SenderHeardAt(r.description)) > budget.StallGap
+	if now >= b.silentAt(r.owner, lease.Term+r.owner.margin+lease.RenewInterval) || now.Sub(b.edge.SenderHeardAt(r.description)) > budget.StallGap {
+		r.expectedAfter = r.owner.serial
+	}
+	return r.expectedAfter == r.owner.serial
 }
 
 // silentWithItsZone reports whether an owner in another zone has lately fallen silent, together with all others there that this edge backs up.

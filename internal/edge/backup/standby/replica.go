@@ -12,18 +12,19 @@ import (
 
 // replica is a session that this edge backs up.
 type replica struct {
-	backup      *Backup
-	id          message.HoldID
-	description *message.Description
-	standby     Standby
-	owner       *ownerState // the latest to speak of it
-	hold        lease.Hold
-	latest      message.Lease
-	notedAt     mono.Time      // when that came
-	viewer      netip.AddrPort // where an owner last reached it
-	paths       []udp.Ends     // on which it has heard the viewer
-	connected   bool           // the viewer is known to have finished its handshake
-	lapsed      bool           // its standby has closed
+	backup        *Backup
+	id            message.HoldID
+	description   *message.Description
+	standby       Standby
+	owner         *ownerState // the latest to speak of it
+	hold          lease.Hold
+	latest        message.Lease
+	notedAt       mono.Time      // when that came
+	viewer        netip.AddrPort // where an owner last reached it
+	paths         []udp.Ends     // on which it has heard the viewer
+	connected     bool           // the viewer is known to have finished its handshake
+	expectedAfter uint64         // the serial of the request after which its owner's zone fell silent, once room is being made for it
+	lapsed        bool           // its standby has closed
 }
 
 // Reached implements transport.StandbyWatcher.
