@@ -14,8 +14,8 @@ import (
 const longestStagger = 2 * time.Second
 
 // migrationWait keeps a viewer from asking again while a backup is taking its session over. With the clients' own 600 ms, it
-// covers a backup that has given the silent edge longer than usual, as the long term of a busy edge has it do.
-const migrationWait = 700 * time.Millisecond
+// covers a backup that has given the silent edge longer than usual.
+const migrationWait = 500 * time.Millisecond
 
 // stagger returns how much longer than its watchdog a viewer should bear its edge's silence, given how many other edges there are.
 func stagger(grant signal.Grant, others int) time.Duration {
