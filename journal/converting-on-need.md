@@ -12,7 +12,7 @@ On a machine that was too slow, its ffmpeg was replaced every 6 s, and `status` 
 
 | Option | Why not |
 |---|---|
-| Hold every feed back until it has shown its keyframes | It adds 2 to 3 s to the start of the good feeds |
+| Hold every feed back until it has shown its keyframes | It adds 2 to 3 s to the start of the good feeds. [AV1 is held all the same](bugs/av1-airs-before-its-conversion.md) |
 | Begin at the source's next keyframe | That is 8 s away with OBS, and never comes with intra refresh |
 | Encode the pictures since the keyframe, and wait for ffmpeg's next keyframe | Encoding takes about seven times what decoding does, and that keyframe would come after the same picture had passed |
 | **Keep the pictures since the entry point, have ffmpeg only decode them, and name the first picture that it is to encode** | Chosen. Playable video passes for one more second meanwhile, and the tests find no picture lost |
@@ -42,7 +42,7 @@ The interval of slides was believed to reach x264. A new child's state had dropp
 
 ## What is left
 
-- AV1, and HEVC in several tracks, get no H.264 beside them. The log warns, and `--ladder` makes some.
+- AV1 with 8 bits, and HEVC in several tracks, get no H.264 beside them. The log warns, and `--ladder` makes some.
 - A conversion lasts until the encoder reconnects, even if its keyframes become regular.
 - A loss costs the rest of the source's group, which is up to 8 s with OBS.
 - Several video tracks are converted one by one. Their keyframes part if only one's ffmpeg is replaced.

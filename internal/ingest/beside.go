@@ -2,19 +2,26 @@ package ingest
 
 import (
 	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/media/codec/av1"
 )
 
-// Many browsers cannot play HEVC, and those that can save bits by it. So a feed's only video passes in HEVC, and is converted to H.264 beside that.
+// Many browsers cannot play HEVC or AV1 with 10 bits, and those that can save bits by it. So if that is a feed's only video, it passes, and is converted to H.264 beside that.
 
-// startBeside begins at a keyframe, unless the feed has other video. Without the cores, it tries again at the next.
+// startBeside begins at a keyframe, if the video needs that and the feed has no other. Without the cores, it tries again at the next.
 func (v *videoRoute) startBeside(keyframe feed.Packet) {
-	if !v.out.setBeside(true) {
+	var reason *flaw
+	if v.track.Codec == feed.HEVC {
+		reason = errHEVC
+	} else if v.track.Codec == feed.AV1 && av1.IsDeep(keyframe.Data) {
+		reason = errDeepAV1
+	}
+	if reason == nil || !v.out.setBeside(true) {
 		return
 	}
 	second := &route{place: place{v.track, v.stream, 1}, out: v.out}
 	beside := newVideoRoute(second, v.tools, v.notes)
 	beside.survey.add(v.track.Codec, keyframe)
-	if err := beside.mend(errHEVC, keyframe); err != nil {
+	if err := beside.mend(reason, keyframe); err != nil {
 		v.out.setBeside(false)
 		v.report(note{impaired: true, text: refusalOf(err).Detail})
 		v.flawed = true

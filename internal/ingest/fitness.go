@@ -24,7 +24,8 @@ var (
 	errNoKeyframe = unplayable("has no usable IDR keyframes", "set a keyframe every 2 s, with SPS and PPS, and turn off intra refresh and open GOP")
 
 	errRareKeyframes = &flaw{problem: fmt.Sprintf("has keyframes over %v apart, which slows joins and failovers", longInterval), remedy: "set a keyframe every 2 s", playable: true}
-	errHEVC          = &flaw{problem: "is HEVC, which many browsers cannot play", remedy: "send H.264 beside it"}
+	errHEVC          = &flaw{problem: "is HEVC, which many browsers cannot play", remedy: "send H.264 beside it", beside: true}
+	errDeepAV1       = &flaw{problem: "is AV1 with 10 bits, which Chromium cannot play without a hardware decoder", remedy: "send 8 bits, or H.264 beside it", beside: true}
 	errWidePixels    = &flaw{problem: "has pixels that are not square, which browsers show in the wrong aspect ratio", remedy: "set the encoder to square pixels", playable: true}
 )
 
@@ -32,6 +33,7 @@ var (
 type flaw struct {
 	problem, remedy string
 	playable        bool // viewers are better off with the video as it is than without it
+	beside          bool // some can play it, so it passes beside its conversion
 }
 
 func unplayable(problem, remedy string) *flaw {

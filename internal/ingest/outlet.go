@@ -72,6 +72,13 @@ func (o *outlet) setCodec(layer int, codec media.Codec) bool {
 	return true
 }
 
+// refit has the sessions take the present layers at once, and not at a keyframe.
+func (o *outlet) refit() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.fit()
+}
+
 // fit is called with mu held.
 func (o *outlet) fit() {
 	if replaced := o.current; !o.closed && (replaced == nil || !slices.Equal(replaced.layers, o.wanted())) {

@@ -34,6 +34,10 @@ type pipeline struct {
 	notes  *notes
 	clock  clock.Clock
 
+	mu        sync.Mutex // guards all that follows, since a timer can end a probation
+	probation *probation // nil unless the feed is being held back
+	begun     bool       // a packet has been held or sent on
+
 	tracks  []feed.Track
 	routes  map[int]*route     // by track
 	outlets map[string]*outlet // by stream
@@ -62,6 +66,14 @@ func newPipeline(e *encoder, doors doors, tools tools, log *slog.Logger) *pipeli
 
 // setTracks gives each track a route, and begins to connect to the origins.
 func (p *pipeline) setTracks(tracks []feed.Track) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.begun && needsProbation(tracks, p.tools) {
+		p.probation = newProbation(tracks)
+		p.releaseAfter(longestProbation)
+	} else if !needsProbation(tracks, p.tools) {
+		p.release()
+	}
 	event := "a feed's tracks have changed"
 	if p.tracks == nil {
 		p.main.epoch, event = time.Now(), "a feed has begun"
@@ -173,6 +185,8 @@ func (p *pipeline) outletOf(stream string) *outlet {
 
 // write sends a packet on its way, unless it is too late.
 func (p *pipeline) write(packet feed.Packet) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	if p.routes[packet.Track] == nil {
 		return nil
 	}
@@ -181,15 +195,65 @@ func (p *pipeline) write(packet feed.Packet) error {
 	}
 	ready, err := p.clock.Add(time.Since(p.main.epoch), packet)
 	for _, packet := range ready {
-		if r := p.routes[packet.Track]; r != nil {
-			r.write(packet)
+		if p.begun = true; p.probation == nil {
+			p.route(packet)
+		} else if p.probation.hold(packet) {
+			p.conclude()
 		}
 	}
 	return err
 }
 
+func (p *pipeline) route(packet feed.Packet) {
+	if r := p.routes[packet.Track]; r != nil {
+		r.write(packet)
+	}
+}
+
+// conclude acts on what a probation has shown.
+func (p *pipeline) conclude() {
+	first := p.probation.takeFirstGroup()
+	if first == nil {
+		p.release()
+		return
+	}
+	for _, packet := range first {
+		p.route(packet)
+	}
+	p.releaseAfter(headStart)
+}
+
+func (p *pipeline) releaseAfter(wait time.Duration) {
+	time.AfterFunc(wait, func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if err := survive(p.log, func() error { p.release(); return nil }); err != nil {
+			p.main.fail(err)
+		}
+	})
+}
+
+// release ends a probation, if there is one. It is called with mu held.
+func (p *pipeline) release() {
+	over := p.probation
+	if p.probation = nil; over == nil {
+		return
+	}
+	for _, track := range over.rare() {
+		if r := p.routes[track]; r != nil {
+			r.rareKeyframes = true
+		}
+	}
+	for _, packet := range over.held {
+		p.route(packet)
+	}
+}
+
 // close ends the children and the sessions.
 func (p *pipeline) close(cause error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.release()
 	for _, r := range p.routes {
 		p.closing.Go(r.close)
 	}

@@ -26,6 +26,8 @@ type route struct {
 	makeRoom func()      // has video give up any layer but its own; nil for audio
 	sentAs   media.Codec // of video that is not in a ladder, once converting has changed that
 	failures rate.Sometimes
+
+	rareKeyframes bool // its video has shown those before any of it was written
 }
 
 func newRoute(at place, out *outlet, tools tools, notes *notes) (*route, error) {

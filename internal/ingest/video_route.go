@@ -17,6 +17,8 @@ import (
 const (
 	// handOverTime is how long playable video goes on untouched while ffmpeg starts, and decodes the pictures since the keyframe.
 	handOverTime = time.Second
+	// mostBFrames is the longest run of those that x264 and x265 make, and slowestStep the most that one of them is taken to last.
+	mostBFrames, slowestStep = 16, 200 * time.Millisecond
 	// A conversion that the cores do not carry is made smaller in steps that halve its cost, down to leastLines.
 	leastLines = 360
 	// usualKbit is a conversion's most bitrate at 1080p, unless the encoder states its own.
@@ -40,7 +42,7 @@ const (
 )
 
 // videoRoute passes a video track on untouched until it shows a flaw, and converts it from then on. With a ladder it converts from the start.
-// The feed's goroutine owns it.
+// Its pipeline's lock guards it.
 type videoRoute struct {
 	*route
 	tools  tools
@@ -53,7 +55,7 @@ type videoRoute struct {
 	sentUntil time.Duration  // the latest PTS that has passed
 	flawed    bool           // a playable flaw has shown since the latest keyframe
 
-	beside *videoRoute // makes H.264 of HEVC that passes, as a second layer
+	beside *videoRoute // makes H.264 of video that passes but that many cannot play, as a second layer
 
 	flaw      *flaw // for which it is converted; nil with a ladder
 	converter *ffmpeg.Converter
@@ -114,23 +116,28 @@ func (v *videoRoute) pass(picture feed.Packet) error {
 		}
 		return v.mend(unplayable("is "+string(v.track.Codec), "set the encoder to H.264"), picture)
 	}
-	defer v.backlog.Add(v.track.Codec, picture)
+	defer v.backlog.Extend(v.track.Codec, picture)
 	frame, err := v.untouched.take(picture)
 	if flaw, ok := errors.AsType[*flaw](err); ok {
 		return v.mend(flaw, picture)
 	}
-	if frame != nil && frame.Key {
+	switch key := frame != nil && frame.Key; {
+	case key && v.rareKeyframes:
+		v.flawed, v.rareKeyframes = true, false
+		_ = v.mend(errRareKeyframes, picture) // it is playable
+		v.out.refit()                         // so that the audio goes into the same sessions from its start
+	case key:
 		if v.survey.noteKeyframe(); !v.flawed {
 			v.report(note{})
 		}
 		if v.flawed = !v.survey.shape.SquarePixels(); v.flawed {
-			_ = v.mend(errWidePixels, picture) // it is playable
+			_ = v.mend(errWidePixels, picture) // likewise
 		}
-	} else if !v.flawed && v.survey.keyframeOverdue() {
+	case !v.flawed && v.survey.keyframeOverdue():
 		v.flawed = true
 		_ = v.mend(errRareKeyframes, picture) // likewise
 	}
-	if v.treatment == passing && v.track.Codec == feed.HEVC && frame != nil && frame.Key && v.beside == nil {
+	if v.treatment == passing && frame != nil && frame.Key && v.beside == nil {
 		v.startBeside(picture)
 	}
 	if v.treatment != converting {
@@ -168,14 +175,26 @@ func (v *videoRoute) mend(f *flaw, latest feed.Packet) error {
 		v.report(note{impaired: true, text: f.unmended(cause).Detail})
 		return nil
 	}
-	v.flaw, v.sentAs, v.treatment, v.from = f, media.H264, converting, v.sentUntil+2*time.Millisecond
-	if f.playable && v.sentUntil != math.MinInt64 {
-		v.treatment, v.from = handingOver, latest.PTS+handOverTime
-	}
+	v.flaw, v.sentAs = f, media.H264
+	v.treatment, v.from = v.takeover(f, latest)
 	v.startConverter(videoSink(v.out, v.layer, media.H264))
 	v.converter.TakeOver(v.backlog, v.from)
 	v.backlog = ffmpeg.Backlog{}
 	return nil
+}
+
+// takeover returns the treatment that a flaw begins, and the PTS of the converter's first picture.
+func (v *videoRoute) takeover(f *flaw, latest feed.Packet) (treatment, time.Duration) {
+	next := v.sentUntil + 2*time.Millisecond
+	switch {
+	case v.sentUntil == math.MinInt64:
+	case f.playable:
+		return handingOver, latest.PTS + handOverTime
+	case f == errBFrames && latest.PTS > v.sentUntil && !feed.IsEntryPoint(v.track.Codec, latest.Data):
+		// The feed has no composition times, so the last picture that has passed is yet to come out of ffmpeg, behind its B-frames.
+		return converting, next + (mostBFrames+1)*min(latest.PTS-v.sentUntil, slowestStep)
+	}
+	return converting, next
 }
 
 // admit gives a conversion its cores and its layer, or returns why it cannot. Only unplayable video is made smaller to fit.
@@ -193,7 +212,7 @@ func (v *videoRoute) admit(f *flaw) error {
 	switch v.stopBeside(); { // whose cores it takes
 	case !v.claim(!f.playable):
 		return errNoCores
-	case f != errHEVC && !v.out.setCodec(v.layer, media.H264):
+	case !f.beside && !v.out.setCodec(v.layer, media.H264):
 		v.tools.cores.set(&v.share, 0)
 		return errNoLayerLeft
 	}
@@ -303,8 +322,8 @@ func (v *videoRoute) describe() {
 		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video freezes, since converting it to %d lines keeps failing: %s (ffmpeg: %v)", v.lines, v.remedy(), trouble)})
 	case v.lines < v.fullLines():
 		v.report(note{converting: true, impaired: true, text: fmt.Sprintf("the video is converted to %d lines, since the gateway could not keep up with %d: %s. It grows again once the machine has room", v.lines, v.fullLines(), v.remedy())})
-	case v.flaw == errHEVC:
-		v.report(note{converting: true, text: "the video passes untouched, and is also converted to H.264, since many browsers cannot play HEVC"})
+	case v.flaw != nil && v.flaw.beside:
+		v.report(note{converting: true, text: "the video passes untouched, and is also converted to H.264, since it " + v.flaw.problem})
 	case v.flaw != nil:
 		v.report(note{converting: true, text: fmt.Sprintf("the video is converted, since it %s. To save the cores and the delay, %s", v.flaw.problem, v.flaw.remedy)})
 	default:

@@ -155,6 +155,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The player's API took no account of a replay](api-ignores-a-replay.md)
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
+- [A feed in AV1 airs for 4 s before it is converted, at each start](av1-airs-before-its-conversion.md)
 - [A stream with AV1 alone fails beside edges of 0.7.1](av1-beside-older-edges.md)
 - [AV1 by SRT goes on air as audio alone](av1-by-srt-becomes-audio.md)
 - [A session goes to a backup that lacks one of its streams](backup-lacks-a-stream.md)
@@ -262,6 +263,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session that is handed over before its first frame waits for a new keyframe](early-hand-over-skips-the-cache.md)
 - [An edge panics while viewers leave](edge-panics-as-viewers-leave.md)
 - [A store that lost its disk spoiled the rest of a live recording](emptied-store-spoils-the-rest.md)
+- [Empty repairs prolong a freeze of H.265 in Chromium](empty-repairs-stall-h265.md)
 - [The Go publisher asked its encoder twice, and after false alarms](encoder-asked-twice.md)
 - [Viewers of an ended broadcast still counted](ended-broadcast-keeps-its-viewers.md)
 - [When the chosen commentary ended, another language played](ended-commentary-gives-way-to-another.md)
@@ -339,6 +341,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
+- [Interlaced HEVC is shown at half its height](hevc-fields-at-half-height.md)
 - [A hidden player did not hear of a stream's end after a failover](hidden-player-misses-the-end.md)
 - [An edge most of whose sessions were hidden never found its path full](hidden-players-outvote-those-who-watch.md)
 - [An edge's history kept every offer that never connected](history-keeps-unconnected-offers.md)
@@ -709,6 +712,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A replay has other numbers while retention rewrites it](sweep-shifts-a-replays-numbers.md)
 - [With UDP blocked on a long path, the Go client dropped good sessions](tcp-on-a-long-path.md)
 - [The recipe for two outputs crashed ffmpeg](tee-output-crashes.md)
+- [Video with 10 bits goes to viewers who decode only 8](ten-bits-go-to-eight-bit-decoders.md)
 - [A test of lines counted the offers of the join too](test-counted-the-offers-of-a-join.md)
 - [A test's token could expire before the page had shown it](test-token-expires-before-it-is-shown.md)
 - [The chart shows viewers while there are none](the-chart-shows-absent-viewers.md)

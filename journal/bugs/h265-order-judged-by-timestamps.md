@@ -10,6 +10,8 @@ Found by: a model tester, who tried the triggers of bugs that have been reported
 
 **Fix.** They read each picture's order count. A gateway then converts the feed, and an origin drops it and says why.
 
-**Cost.** None measured. The pictures before the first B-frame still go on air, as in H.264.
+**The same mistake elsewhere.** The pictures before the first B-frame have gone on air by then, and the last of them belongs after it. Without composition times the conversion showed that one again, also in H.264: a recording began 0, 4, 1, 2, 3, 4. It now begins past the longest run of B-frames.
 
-**Tests.** `TestPicturesOutOfOrderAreFoundWhateverTheirTimestamps` and `TestALossIsNotTakenForPicturesOutOfOrder`.
+**Cost.** Such a feed loses up to 17 pictures as its conversion begins.
+
+**Tests.** `TestAConversionForBFramesBeginsAfterEveryPictureThatHasPassed`, `TestPicturesOutOfOrderAreFoundWhateverTheirTimestamps` and `TestALossIsNotTakenForPicturesOutOfOrder`.

@@ -9,7 +9,8 @@ Found by: a model tester, who tried the triggers of bugs that have been reported
 **Cause.** Any picture with an SPS counted as a place where ffmpeg can begin, so the backlog let go of the keyframe. MPEG-2's sequence header had the same mistake.
 
 **Fix.** Either header marks a start only beside an intra picture. A recovery point is now also found behind other messages in its unit.
+An intra refresh no longer displaces an earlier start while the video passes, since ffmpeg shows nothing for a whole period after one.
 
 **Cost.** None.
 
-**Test.** `TestAHeaderMarksAnEntryPointOnlyBesideAnIntraPicture`.
+**Tests.** `TestAHeaderMarksAnEntryPointOnlyBesideAnIntraPicture` and `TestATakeoverKeepsItsStartThroughAnIntraRefresh`.

@@ -17,6 +17,8 @@ type Decoder struct {
 	Portable bool
 	// Smooth has, by codec, the most pixels that it decodes smoothly, or zero for any number. It gets more only if it has no dearer codec.
 	Smooth [media.CodecLimit]uint32
+	// Shallow has the codecs in which it may decode only 8 bits. Likewise, it gets more only if it has no dearer codec.
+	Shallow media.Codecs
 }
 
 // chooser is what a cursor knows for the choice of its viewer's ladder.
@@ -100,7 +102,7 @@ func (l *ladders) choose(c *chooser) []*Track {
 	// The dearest codec's layers are always there, so that a layer which stops in every codec moves no other's rank.
 	usable := l.slotsOf(l.dearestOf(codecs))
 	for _, layer := range l.all {
-		if codec := l.codecOf[layer.slot]; codecs.Has(codec) && !c.stopped.has(layer) && c.decoder.playsSmoothly(codec, layer) {
+		if codec := l.codecOf[layer.slot]; codecs.Has(codec) && !c.stopped.has(layer) && c.decoder.playsWell(codec, layer, l.deep.has(layer)) {
 			usable |= 1 << layer.slot
 		}
 	}
@@ -111,6 +113,6 @@ func (l *ladders) choose(c *chooser) []*Track {
 	return l.merged[l.slotsOf(media.CodecsOf(l.codecOf[ladder[len(ladder)-1].slot]))] // the cheapest of those with the largest picture
 }
 
-func (d *Decoder) playsSmoothly(codec media.Codec, layer *Track) bool {
-	return d.Smooth[codec] == 0 || layer.pixels.Load() <= int64(d.Smooth[codec])
+func (d *Decoder) playsWell(codec media.Codec, layer *Track, deep bool) bool {
+	return (d.Smooth[codec] == 0 || layer.pixels.Load() <= int64(d.Smooth[codec])) && (!deep || !d.Shallow.Has(codec))
 }

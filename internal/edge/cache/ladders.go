@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/media/codec"
 )
 
 // A stream has a ladder of layers in each of its codecs. A viewer's ladder is made of those that it decodes. See journal/several-codecs.md.
@@ -23,13 +24,17 @@ type ladders struct {
 	dearest []*Track
 	codecs  media.Codecs // the sender's, of which some may have no layer here yet
 	codecOf [media.VideoTracks]media.Codec
+	deep    slots // the layers of over 8 bits, if there are several codecs
 	// merged has the ladder for every set of usable layers, so that no viewer needs a list of its own. It is nil if there is nothing to choose.
 	merged *[1 << media.VideoTracks][]*Track
 }
 
 // newLadders is for the writer to call after each keyframe, which announces some codecs.
-func newLadders(p *Publication, announced media.Codecs) *ladders {
-	l := &ladders{codecs: announced}
+func newLadders(p *Publication, key *media.Frame) *ladders {
+	l := &ladders{codecs: key.Codecs, deep: p.ladders.Load().deep &^ (1 << key.Track)}
+	if key.Codecs.Len() > 1 && codec.IsDeep(key) {
+		l.deep |= 1 << key.Track
+	}
 	for slot := range media.VideoTracks {
 		if layer := &p.tracks[slot]; layer.end.Load() > 0 {
 			l.all, l.codecOf[slot], l.codecs = append(l.all, layer), layer.Codec(), l.codecs|media.CodecsOf(layer.Codec())

@@ -120,7 +120,7 @@ func (p *Publication) add(now mono.Time, f *media.Frame, lender *lender) {
 	}
 	if f.Key {
 		p.began.CompareAndSwap(0, int64(now))
-		ladders := newLadders(p, f.Codecs)
+		ladders := newLadders(p, f)
 		p.told.Store(int32(ladders.offered(f)))
 		p.ladders.Store(ladders)
 		p.alone.Store(false)

@@ -1,26 +1,32 @@
 package sender
 
 import (
-	"slices"
 	"testing"
 
-	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/base/testkit"
+	"spillway.example/spillway/internal/client/dial"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/offer"
+	"spillway.example/spillway/internal/rtc/transport"
 )
 
-func TestASessionNeedsANewerEdgeUnlessItPlaysAFirstLadderThatOlderOnesKnow(t *testing.T) {
-	offered := *trialOffer
-	offered.Video = slices.Clone(offered.Video)
-	offered.Video[0].Formats, offered.Video[0].Newer = []offer.Format{{Codec: media.VP8}}, []offer.Format{{Codec: media.AV1}}
-	for codecs, want := range map[media.Codecs]bool{
-		media.CodecsOf(media.VP8): false, media.CodecsOf(media.VP8, media.AV1): false, media.CodecsOf(media.AV1): true, media.CodecsOf(media.H264, media.VP8): true,
+func TestWhoIsKnownToDecodeTenBits(t *testing.T) {
+	formats := []dial.Format{{Name: "AV1", PayloadType: 45}, {Name: "H265", PayloadType: 49, Parameters: "profile-id=1"}, {Name: "H265", PayloadType: 51, Parameters: "profile-id=2"}}
+	browser, identity := []string{dial.PlayoutDelayURI}, testkit.Must(transport.NewIdentity())
+	for name, c := range map[string]struct {
+		line    dial.Line
+		ours    bool
+		shallow media.Codecs
+	}{
+		"a browser":              {dial.Line{Formats: formats[:2], Extensions: browser}, false, media.CodecsOf(media.AV1, media.H265)},
+		"a browser with Main 10": {dial.Line{Formats: formats, Extensions: browser}, false, media.CodecsOf(media.AV1)},
+		"another program":        {dial.Line{Formats: formats[:2]}, false, media.CodecsOf(media.H265)},
+		"our Go client":          {dial.Line{Formats: formats[:2], Extensions: browser}, true, 0},
 	} {
-		e := newEdge()
-		e.Begin(game)
-		e.Frame(mono.Start, game, &media.Frame{Codec: codecs.First(), Codecs: codecs, Key: true, Position: 1, Payloads: [][]byte{{1}}})
-		if got := newSender(e, request("game"), &offered).NeedsNewerEdge(); got != want {
-			t.Errorf("for a stream in %v: %t", codecs, got)
+		local := dial.NewLocal(identity)
+		local.Overlaps = c.ours
+		if got := DecoderOf(testkit.Must(offer.ParseViewer(local.Offer([]dial.Line{c.line}))), 0).Shallow; got != c.shallow {
+			t.Errorf("%s is taken to decode only 8 bits of %v", name, got)
 		}
 	}
 }

@@ -34,7 +34,8 @@ type skip struct {
 // skips reports whether a request is to be answered with empty repairs. Repairable says whether it could have a real one.
 func (tx *Sender) skips(now mono.Time, s *stream, seq uint16, repairable bool) bool {
 	f := s.video.FrameOf(seq)
-	if !tx.takesSkips || f == nil || !f.Disposable || !s.video.HasRTX() || s.video.InHand(f) {
+	// Chromium begins H.265 again only at a keyframe after empty repairs, so only a real one can help it.
+	if !tx.takesSkips || f == nil || !f.Disposable || f.Codec == media.H265 || !s.video.HasRTX() || s.video.InHand(f) {
 		return false
 	}
 	if i := slices.IndexFunc(s.skipped, func(k skip) bool { return k.frame == f }); i >= 0 {

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"testing"
@@ -39,11 +40,13 @@ func TestOnlyADisposableFrameIsSkippedAndOnlyForTestedClients(t *testing.T) {
 		"Firefox":            {func(_ *signal.WatchRequest, v *offer.Viewer) { v.Firefox = true }, media.Frame{Disposable: true}, true},
 		"another browser":    {browser, media.Frame{Disposable: true}, false},
 		"a page's own proxy": {func(r *signal.WatchRequest, _ *offer.Viewer) { r.Chromium = true }, media.Frame{Disposable: true}, false},
+		"H.265":              {chromium, media.Frame{Disposable: true, Codec: media.H265}, false},
 		"a middle frame":     {chromium, media.Frame{Middle: true}, false},
 		"a reference":        {chromium, media.Frame{}, false},
 	} {
 		e, wanted, offered, out := newEdge(), request("game"), *trialOffer, new(emptyRepairs)
 		offered.Video = slices.Clone(offered.Video)
+		offered.Video[0].Newer = []offer.Format{{Codec: media.H265, PayloadType: 49, RTXPayloadType: 50}}
 		c.client(&wanted, &offered)
 		v := newSender(e, wanted, &offered)
 		v.shard, v.link = new(Shard), fastLink()
@@ -54,7 +57,7 @@ func TestOnlyADisposableFrameIsSkippedAndOnlyForTestedClients(t *testing.T) {
 			if n == 1 {
 				f, first = c.lost, uint16(v.streams[0].video.Numbers().Next)
 			}
-			f.Codec, f.Position, f.Payloads = media.VP8, media.Ticks(now.Sub(0)), [][]byte{{1, 1, 1}, {2, 2, 2}, {3, 3, 3}}
+			f.Codec, f.Position, f.Payloads = cmp.Or(c.lost.Codec, media.VP8), media.Ticks(now.Sub(0)), [][]byte{{1, 1, 1}, {2, 2, 2}, {3, 3, 3}}
 			e.Frame(now, game, &f)
 			v.Follow()
 			if v.gather(now); n%5 == 2 && n < 20 { // none of its repairs arrives

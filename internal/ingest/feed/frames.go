@@ -40,18 +40,28 @@ func IsEntryPoint(codec Codec, picture []byte) bool {
 		var header vp9.Header
 		return header.Unmarshal(picture) == nil && !header.ShowExistingFrame && !header.NonKeyFrame
 	}
-	announced, predicted, fields := false, false, 0
+	announced := false
 	for unit := range Units(picture) {
 		if marksEntryPoint(codec, unit) {
 			return true
 		}
+		announced = announced || isSequenceHeader(codec, unit)
+	}
+	return announced && !IsPredicted(codec, picture) // some encoders also repeat that header before pictures that need earlier ones
+}
+
+// IsPredicted reports whether a picture of H.264 or MPEG-2 may refer to earlier ones. Its second field may be predicted from its first.
+func IsPredicted(codec Codec, picture []byte) bool {
+	fields := 0
+	for unit := range Units(picture) {
 		if RoleOf(codec, unit) == FirstSlice {
 			fields++
 		}
-		// A second field may be predicted from the first.
-		announced, predicted = announced || isSequenceHeader(codec, unit), predicted || fields < 2 && isPredicted(codec, unit)
+		if fields < 2 && isPredicted(codec, unit) {
+			return true
+		}
 	}
-	return announced && !predicted // some encoders also repeat that header before pictures that need earlier ones
+	return false
 }
 
 func marksEntryPoint(codec Codec, unit []byte) bool {
@@ -82,6 +92,7 @@ func isPredicted(codec Codec, unit []byte) bool {
 // Shape is a picture's size, and what its headers say of its aspect ratio.
 type Shape struct {
 	Width, Height       int
+	Fields              bool   // each picture is one of a frame's two fields, and has half that height
 	aspect              uint8  // the codec's code for it
 	sarWidth, sarHeight uint16 // of a pixel, if there is no code for that
 }
@@ -122,10 +133,13 @@ func shapeOfUnit(codec Codec, unit []byte) Shape {
 	switch {
 	case codec == H264 && isSequenceHeader(codec, unit) && avc.Unmarshal(unit) == nil:
 		vui := cmp.Or(avc.VUI, new(h264parser.SPS_VUI))
-		return Shape{avc.Width(), avc.Height(), vui.AspectRatioIdc, vui.SarWidth, vui.SarHeight}
+		return Shape{avc.Width(), avc.Height(), false, vui.AspectRatioIdc, vui.SarWidth, vui.SarHeight}
 	case codec == HEVC:
 		if sps, ok := h265.ReadSequence(unit); ok {
-			return Shape{sps.Width, sps.Height, sps.Aspect, sps.SARWidth, sps.SARHeight}
+			if sps.Fields {
+				sps.Height *= 2
+			}
+			return Shape{sps.Width, sps.Height, sps.Fields, sps.Aspect, sps.SARWidth, sps.SARHeight}
 		}
 	case codec == MPEG2Video && unit[0] == mpeg2SequenceHeader && len(unit) > 4:
 		return Shape{Width: int(unit[1])<<4 | int(unit[2]>>4), Height: int(unit[2]&0xf)<<8 | int(unit[3]), aspect: unit[4] >> 4}

@@ -16,7 +16,17 @@ type Backlog struct {
 // Add takes the video's next picture.
 func (b *Backlog) Add(codec feed.Codec, picture feed.Packet) {
 	enters := feed.IsEntryPoint(codec, picture.Data)
-	if enters || picture.AfterLoss || len(b.pictures) == queuePackets || b.bytes+len(picture.Data) > maxBacklogBytes {
+	b.add(picture, enters, enters)
+}
+
+// Extend is Add for a child that must yield the very next pictures. It keeps an earlier start through an intra refresh, after which ffmpeg shows nothing for a whole period.
+func (b *Backlog) Extend(codec feed.Codec, picture feed.Packet) {
+	enters := feed.IsEntryPoint(codec, picture.Data)
+	b.add(picture, enters, enters && !feed.IsPredicted(codec, picture.Data))
+}
+
+func (b *Backlog) add(picture feed.Packet, enters, restarts bool) {
+	if restarts || picture.AfterLoss || len(b.pictures) == queuePackets || b.bytes+len(picture.Data) > maxBacklogBytes {
 		*b = Backlog{}
 	}
 	if enters || b.pictures != nil {

@@ -8,6 +8,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/ingest/feed"
+	"spillway.example/spillway/internal/media/codec/h265"
 )
 
 const (
@@ -137,6 +138,9 @@ func (c *Converter) start(now time.Time, latest feed.Packet) {
 			c.format.opensWithSlides()
 		}
 		f := fit{from: from - rounding + clockStart - opening[0].DTS}
+		if c.format.shape.Fields {
+			f.firstField = map[bool]string{false: "top", true: "bottom"}[h265.IsBottomField(opening[0].Data)]
+		}
 		if c.format.slides {
 			f.slidesApart = c.format.slidesApart
 		}

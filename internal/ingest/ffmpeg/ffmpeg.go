@@ -62,6 +62,7 @@ type Job struct {
 type fit struct {
 	slidesApart time.Duration // zero unless the pictures are rare
 	from        time.Duration // on the child's clock. Earlier pictures are only decoded
+	firstField  string        // "top" or "bottom" if each picture is a field
 }
 
 // output is one track that a job makes.

@@ -106,6 +106,9 @@ func (l Ladder) From(codec feed.Codec) (Job, bool) {
 	_, known := decoders[codec]
 	return Job{video: codec, fitted: func(f fit) Job {
 		skip := fmt.Sprintf("select='gte(t,%.4f)',", f.from.Seconds())
+		if f.firstField != "" {
+			skip = "weave=first_field=" + f.firstField + "," + skip
+		}
 		if f.slidesApart != 0 {
 			return l.job(codec, "-probesize 32 -fpsprobesize 0 -threads 1", skip, f.slidesApart)
 		}

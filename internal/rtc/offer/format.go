@@ -19,6 +19,8 @@ type Format struct {
 	Feedback       Feedback
 	// Smooth is the most pixels that a viewer has said it decodes smoothly, or zero if it has not.
 	Smooth uint32
+	// Main10, in H.265, says that the line offers that profile too.
+	Main10 bool
 
 	h264 h264Parameters
 }
@@ -81,6 +83,9 @@ func carried(s sdp.Section) []offered {
 			}
 		}
 	}
+	main10 := slices.ContainsFunc(listed, func(pt uint8) bool {
+		return codecOf(s.Kind, table[pt].encoding) == media.H265 && parameter(table[pt].parameters, "profile-id") == "2"
+	})
 	formats := make([]offered, 0, len(listed)/2)
 	for _, pt := range listed {
 		entry := &table[pt]
@@ -95,7 +100,7 @@ func carried(s sdp.Section) []offered {
 		case media.AV1:
 			ok = cmp.Or(parameter(entry.parameters, "profile"), "0") == "0" // Main, which has 4:2:0
 		case media.H265:
-			ok = isPlainH265(entry.parameters)
+			ok, format.Main10 = isPlainH265(entry.parameters), main10
 		case media.Opus:
 			format.RTXPayloadType = 0
 		}
@@ -107,7 +112,7 @@ func carried(s sdp.Section) []offered {
 }
 
 // isPlainH265 reports whether a format has RFC 7798's defaults, so that an answer need state nothing: Main, in one stream and in order.
-// Like the level, its profile is no limit on what is sent.
+// Its profile limits what is sent only where there is another codec to send, and its level is no limit.
 func isPlainH265(list string) bool {
 	for name, usual := range map[string]string{"profile-id": "1", "tier-flag": "0", "tx-mode": "SRST", "sprop-max-don-diff": "0"} {
 		if cmp.Or(parameter(list, name), usual) != usual {

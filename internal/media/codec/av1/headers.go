@@ -62,6 +62,7 @@ type sequence struct {
 	deltaIDBits, orderHintBits          int
 	screenContentTools, integerMVs      int
 	largeBlocks, referenceMVs, superres bool
+	deep                                bool // high_bitdepth
 }
 
 func readSequence(body []byte) (s sequence, _ error) {
@@ -98,7 +99,19 @@ func readSequence(body []byte) (s sequence, _ error) {
 		s.orderHintBits = r.bits(3) + 1
 	}
 	s.superres = r.flag()
+	r.bits(2) // two more filters
+	s.deep = r.flag()
 	return s, r.err()
+}
+
+// IsDeep reports whether a temporal unit has a sequence header for over 8 bits.
+func IsDeep(unit []byte) bool {
+	header := SequenceHeader(unit)
+	if header == nil {
+		return false
+	}
+	s, _ := readSequence(header[1:])
+	return s.deep
 }
 
 // readTiming returns the bits of a buffer's delay.

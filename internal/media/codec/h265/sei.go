@@ -26,6 +26,17 @@ func isTimedMessage(unit []byte) bool {
 	return isSEI && timed.IsSEIBody(body)
 }
 
+// IsBottomField reports whether an unpacked picture, in a sequence of fields, says that it is a bottom one (table D.2).
+func IsBottomField(picture []byte) bool {
+	const pictureTiming, bottom, bottomAfterTop, bottomBeforeTop = 1, 2, 10, 12
+	for kind, payload := range (Format{}).SEI(picture) {
+		if kind == pictureTiming && len(payload) > 0 {
+			return slices.Contains([]byte{bottom, bottomAfterTop, bottomBeforeTop}, payload[0]>>4)
+		}
+	}
+	return false
+}
+
 // SEI implements codec.Carrier.
 func (Format) SEI(frame []byte) iter.Seq2[int, []byte] {
 	return func(yield func(int, []byte) bool) {

@@ -76,6 +76,14 @@ func ReadSequence(unit []byte) (s Sequence, ok bool) {
 	return s, !r.Failed && s.id <= maxSetID && s.chroma <= chroma444 && s.orderBits <= mostOrderBits && min(s.Width, s.Height) > 0
 }
 
+// IsDeep reports whether an unpacked keyframe has an SPS for over 8 bits.
+func IsDeep(keyframe []byte) bool {
+	return slices.ContainsFunc(split(keyframe), func(unit []byte) bool {
+		s, ok := ReadSequence(unit)
+		return ok && max(s.extraLumaBits, s.extraChromaBits) > 0
+	})
+}
+
 func (s *Sequence) readProfile(r *rbsp.Reader) {
 	for i := range s.General {
 		s.General[i] = byte(r.Bits(8))
