@@ -17,6 +17,7 @@ import (
 	"spillway.example/spillway/internal/control/frontdoor"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hls"
 	"spillway.example/spillway/internal/packager/recording"
 )
@@ -28,6 +29,8 @@ const (
 	recorder = "recorder"
 	// stills is the parameter by which the index says whether a replay fills the pauses of its video with stills, or with gaps if it is 0.
 	stills = "stills"
+	// onlyCodec is the parameter by which the index keeps a player to the takes of one codec.
+	onlyCodec = "codec"
 	// maxDiskRequests bounds the requests that wait for the disk, so that one which hangs leaves room for the live viewers.
 	maxDiskRequests = 256
 )
@@ -100,6 +103,16 @@ func readSpan(query url.Values) (from, to time.Time, err error) {
 	return limits[0], limits[1], nil
 }
 
+// codecNamed returns zero for a name that is none's.
+func codecNamed(name string) media.Codec {
+	for codec := range media.CodecLimit {
+		if cmaf.Carries(codec) && codec.String() == name {
+			return codec
+		}
+	}
+	return 0
+}
+
 func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
 	if p.archive == nil {
 		return clip{}, signal.Refuse(signal.NotFound, "this packager keeps no recordings")
@@ -119,7 +132,7 @@ func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
 	if s := p.stream(request.Stream); s != nil {
 		s.read(func(state *hls.Stream) { over = state.Over(mono.Now()) })
 	}
-	c := clip{whole.Between(from, to), true, whole}
+	c := clip{whole.OfCodec(codecNamed(request.Query.Get(onlyCodec))).Between(from, to), true, whole}
 	if c.Empty() {
 		return clip{}, signal.Refuse(signal.NotFound, "this packager has no recording of %v at that time", request.Stream)
 	}
@@ -130,15 +143,20 @@ func (p *Packager) readClip(request frontdoor.PlaylistRequest) (clip, error) {
 	return c, nil
 }
 
-func (p *Packager) recordedIndex(ctx context.Context, request frontdoor.PlaylistRequest) ([]byte, error) {
+// recordedIndex offers only the first codec's takes, unless a page's script asks. Those can change their decoder.
+func (p *Packager) recordedIndex(ctx context.Context, request frontdoor.PlaylistRequest, byScript bool) ([]byte, error) {
 	c, err := p.readClip(request)
+	if err == nil && !byScript && !request.Query.Has(continuous) && c.FirstCodec() != 0 {
+		request.Query.Set(onlyCodec, c.FirstCodec().String())
+		c, err = p.readClip(request)
+	}
 	if refusal, ok := errors.AsType[*signal.Refusal](err); ok && refusal.Reason == signal.NotFound && !request.Query.Has(recorder) {
 		return nil, cmp.Or(p.doubtRecording(ctx, request.Stream.Broadcast), err)
 	} else if err != nil {
 		return nil, err
 	}
 	offers, err := p.recordedOffers(request, c)
-	query := keep(request.Query, "token", frontdoor.MaxLayerParameter, "from", "to", stills)
+	query := keep(request.Query, "token", frontdoor.MaxLayerParameter, "from", "to", stills, onlyCodec)
 	query.Set(recorder, p.config.Name)
 	query.Set(signingKey, p.keys.currentName())
 	return hls.Index(hls.PreferAudio(hls.Within(offers, rankedUpTo(request)), request.Query.Get("audio")), func(offer hls.Offer) string {
@@ -148,7 +166,7 @@ func (p *Packager) recordedIndex(ctx context.Context, request frontdoor.Playlist
 }
 
 func (p *Packager) recordedOffers(request frontdoor.PlaylistRequest, c clip) ([]hls.Offer, error) {
-	key := fmt.Sprintf("%v?%s %v", request.Stream, keep(request.Query, "from", "to").Encode(), request.Layers > 0)
+	key := fmt.Sprintf("%v?%s %v", request.Stream, keep(request.Query, "from", "to", onlyCodec).Encode(), request.Layers > 0)
 	return fromDisk(p.archive, key, func() ([]hls.Offer, error) {
 		shown, err := c.shownTo(request)
 		if err != nil {
@@ -180,7 +198,7 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 		return nil, err
 	}
 	delta := request.Query.Has(hls.SkipParameter)
-	key := fmt.Sprintf("%v %v %v %v %v %s %s", request.Stream, rendition, request.Layers > 0, c.ended, delta, nameOfKey(p.keys.named(request.Query.Get(signingKey))), keep(request.Query, "from", "to", stills).Encode())
+	key := fmt.Sprintf("%v %v %v %v %v %s %s", request.Stream, rendition, request.Layers > 0, c.ended, delta, nameOfKey(p.keys.named(request.Query.Get(signingKey))), keep(request.Query, "from", "to", stills, onlyCodec).Encode())
 	if text := p.archive.replays.get(key, c.whole); text != nil {
 		return text, nil
 	}

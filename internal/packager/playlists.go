@@ -69,7 +69,7 @@ func (p *Packager) ServePlaylist(w http.ResponseWriter, r *http.Request, request
 			http.Redirect(w, r, address, http.StatusFound)
 			return nil
 		}
-		text, err = p.recordedIndex(ctx, withDefaultStills(w, r, withDefaultAudio(w, r, request)))
+		text, err = p.recordedIndex(ctx, withDefaultStills(w, r, withDefaultAudio(w, r, request)), isPagesPlayer(w, r))
 	case known && recorded:
 		text, err = p.recordedPlaylist(request, rendition)
 	case known && request.Query.Has(with):

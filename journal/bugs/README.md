@@ -333,6 +333,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Nobody aborts a handshake at an edge that dies a second after its start](handshake-at-a-new-edge.md)
 - [A handshake was answered on a path that loses replies](handshake-on-wrong-path.md)
 - [A peer that hangs its handshake's reader would hold up others for 20 ms](hanging-handshake.md)
+- [An HDR stream's index called it SDR](hdr-index-says-sdr.md)
 - [An edge keeps a migrated viewer who is heard, but cannot hear it](heard-viewer-cannot-hear.md)
 - [An edge that began to drain lost a session that was on its way to it](heir-begins-to-drain.md)
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
@@ -677,6 +678,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The lab's spinners died when a node was restarted](spinners-die-with-a-thread.md)
 - [The schedules of a drain in a split could put both senders on one side](split-drain-starts-too-soon.md)
 - [A split that came in two steps was not suspected](split-in-two-steps.md)
+- [After a split, a recording showed the same time twice](split-is-recorded-twice.md)
 - [A split went on though its edges had only crashed, and for ever in a fleet of two](split-outlasts-its-signs.md)
 - [A thick SRT feed with a long latency overflowed its buffer](srt-buffer-too-small-for-its-latency.md)
 - [AAC with a spelled-out layout stayed silent after an outage of SRT](srt-forgot-a-spelled-out-layout.md)
@@ -730,6 +732,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A turned camera froze](turned-camera-freezes.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
 - [Tokens of one second were one token](twin-tokens.md)
+- [A change of codec broke a stream's replay, and a rollback after it](two-codecs-in-one-playlist.md)
 - [Two drains close together stopped the picture](two-drains-stop-the-picture.md)
 - [Two home edges that fail together overfilled the third](two-home-edges-fail.md)
 - [Two origins with one name both took senders, and edges got only one's streams](two-origins-with-one-name.md)

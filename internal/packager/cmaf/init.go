@@ -34,6 +34,7 @@ type Init struct {
 	Codec         string      // as RFC 6381 writes it
 	Width, Height int         // zero for audio
 	Video         media.Codec // likewise
+	Transfer      uint8       // the transfer function as a code of ITU-T H.273, or zero
 	Turns         uint8       // as in media.Frame
 
 	codec codecs.Codec

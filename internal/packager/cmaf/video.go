@@ -126,6 +126,9 @@ func (i *Init) describeH264(config *codecs.H264) error {
 		return fmt.Errorf("reading the SPS: %w", err)
 	}
 	i.Video, i.Codec, i.Width, i.Height = media.H264, fmt.Sprintf("avc1.%x", config.SPS[1:4]), sps.Width(), sps.Height()
+	if sps.VUI != nil {
+		i.Transfer = sps.VUI.TransferCharacteristics
+	}
 	return nil
 }
 
@@ -137,7 +140,7 @@ func (i *Init) describeH265(config *codecs.H265) error {
 	}
 	const highTier, profileBits, compatibleAt, constraintsAt, levelAt = 0x20, 0x1f, 1, 5, 11
 	general := sps.General
-	i.Video, i.Width, i.Height = media.H265, sps.Width, sps.Height
+	i.Video, i.Width, i.Height, i.Transfer = media.H265, sps.Width, sps.Height, sps.Transfer
 	i.Codec = fmt.Sprintf("hvc1.%d.%X.%s%d.%X", general[0]&profileBits, bits.Reverse32(binary.BigEndian.Uint32(general[compatibleAt:])),
 		tier(general[0]&highTier != 0, "L"), general[levelAt], general[constraintsAt])
 	return nil
@@ -149,7 +152,7 @@ func (i *Init) describeAV1(config *codecs.AV1) error {
 	if err := header.Unmarshal(av1.WithoutTiming(config.SequenceHeader)); err != nil {
 		return fmt.Errorf("reading the sequence header: %w", err)
 	}
-	i.Video, i.Width, i.Height = media.AV1, header.Width(), header.Height()
+	i.Video, i.Width, i.Height, i.Transfer = media.AV1, header.Width(), header.Height(), uint8(header.ColorConfig.TransferCharacteristics)
 	i.Codec = fmt.Sprintf("av01.%d.%02d%s.%02d", header.SeqProfile, header.SeqLevelIdx[0], tier(header.SeqTier[0], "M"), header.ColorConfig.BitDepth)
 	return nil
 }

@@ -153,6 +153,9 @@ func appendAudio(text []byte, address string, audio Offer, first bool) []byte {
 	return fmt.Appendf(text, ",CHANNELS=\"2\",URI=%q\n", address)
 }
 
+// videoRanges names those transfer functions that are not SDR, which is the default (RFC 8216bis, 4.4.6.2).
+var videoRanges = map[uint8]string{16: "PQ", 18: "HLG"}
+
 func appendVariant(text []byte, address string, main Offer, audio *Offer) []byte {
 	peak, mean, codecs, group := main.Bitrate.Peak(), main.Bitrate.Mean(), main.Init.Codec, ""
 	if audio != nil {
@@ -168,6 +171,9 @@ func appendVariant(text []byte, address string, main Offer, audio *Offer) []byte
 	}
 	if main.Rendition.IsVideo() && main.FrameRate > 0 {
 		text = fmt.Appendf(text, ",FRAME-RATE=%.3f", main.FrameRate)
+	}
+	if videoRange := videoRanges[main.Init.Transfer]; videoRange != "" {
+		text = fmt.Appendf(text, ",VIDEO-RANGE=%s", videoRange)
 	}
 	if main.Captions != (Captions{}) {
 		text = fmt.Appendf(text, ",CLOSED-CAPTIONS=%q", captionGroup)

@@ -17,12 +17,13 @@ import (
 
 // take is all that a folder has of one publication. A packager that starts again, or has written for an hour, gives it another journal.
 type take struct {
-	publication media.PublicationName
-	order       media.Position // as in takeHeader
-	segments    [hls.Renditions][]stored
-	holes       []hole
-	settled     media.Position // as in journalLine
-	endedAt     media.Position // how far it had come when a journal last called it ended; zero if none has
+	publication     media.PublicationName
+	order           media.Position // as in takeHeader
+	placed, rewound bool           // as in takeHeader and journalLine
+	segments        [hls.Renditions][]stored
+	holes           []hole
+	settled         media.Position // as in journalLine
+	endedAt         media.Position // how far it had come when a journal last called it ended; zero if none has
 }
 
 // last returns the segment whose frames reach furthest, or one without a name. AAC only repeats the Opus.
@@ -168,6 +169,7 @@ func (c *contents) readJournal(name string, text []byte, named map[string]bool) 
 	}
 	t := c.takeOf(lines[0].Take.Publication, lines[0].Take.Order)
 	t.order, c.journals[name] = min(t.order, lines[0].Take.Order), journalExtent{take: t}
+	t.placed = t.placed || lines[0].Take.Placed
 	for _, line := range lines {
 		if line.Segment != nil && named[line.Segment.Name] {
 			line.Segment = nil
@@ -201,7 +203,7 @@ func (t *take) apply(line journalLine) {
 	if line.Hole != nil {
 		t.holes = append(t.holes, *line.Hole)
 	}
-	t.settled, t.endedAt = max(t.settled, line.Settled), max(t.endedAt, line.Ended)
+	t.settled, t.endedAt, t.rewound = max(t.settled, line.Settled), max(t.endedAt, line.Ended), t.rewound || line.Rewound
 }
 
 // find returns a publication's take, or nil.

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/cmaf"
 	"spillway.example/spillway/internal/packager/hls"
 )
 
@@ -15,6 +17,7 @@ type plainFiles struct {
 	size    [hls.Renditions]int64 // as in plainPlaylist; zero if there is no file
 	last    [hls.Renditions]plainEntry
 	spans   []plainSpan // of the latest publication, or the last of an earlier one
+	codec   media.Codec // of the video in them; zero while there is none
 	indexed bool        // the index names every playlist
 }
 
@@ -42,31 +45,47 @@ func (p *plainFiles) spanOf(s stored) int {
 	return newest.number + 1
 }
 
-// derivePlaylists writes those plain playlists anew that do not say what the journals do.
-func (f *folder) derivePlaylists() error {
-	c := f.contents
-	var wanted [hls.Renditions][]plainEntry
-	ended := true
-	for _, t := range c.takes {
-		var all []stored
-		for r, segments := range t.segments {
-			all = append(all, decodable(segments, func(s stored) bool { return c.absent[s.name] || s.start < c.expiry.Takes[t.publication].Kept[r] })...)
-		}
+// plainEntries returns what the plain playlists have of a recording, and whether that has ended. A file that is cut is left out.
+func (p *plainFiles) plainEntries(whole *Recording) (entries [hls.Renditions][]plainEntry, ended bool) {
+	ended = true
+	for i := range whole.takes {
+		t := &whole.takes[i]
+		playable := whole.playable(t)
+		all := slices.DeleteFunc(slices.Concat(playable[:]...), func(s stored) bool { return s.made != "" })
 		slices.SortStableFunc(all, func(a, b stored) int { return cmp.Compare(a.start, b.start) })
 		for _, s := range all {
-			e := plainEntry{s, f.plain.spanOf(s)}
-			wanted[s.rendition], f.plain.last[s.rendition], ended = append(wanted[s.rendition], e), e, t.ended()
+			e := plainEntry{s, p.spanOf(s)}
+			entries[s.rendition], p.last[s.rendition], ended = append(entries[s.rendition], e), e, t.ended()
 		}
 	}
+	return entries, ended
+}
+
+func plainText(entries []plainEntry, expired numbering) []byte {
+	text, previous := plainHeader(expired), stored{}
+	for _, e := range entries {
+		text, previous = e.appendTo(text, previous), e.stored
+	}
+	return text
+}
+
+// derivePlaylists writes those plain playlists anew that do not say what the journals do. They have the takes of the latest codec.
+func (f *folder) derivePlaylists() error {
+	c := f.contents
+	whole := newRecording(place{f.path, f.reader.shelf}, c)
+	if codecs := codecsOf(whole.takes); len(codecs) > 0 {
+		f.plain.codec = codecs[len(codecs)-1]
+	}
+	if err := f.deriveOtherCodecs(whole); err != nil {
+		return err
+	}
+	wanted, ended := f.plain.plainEntries(whole.OfCodec(f.plain.codec))
 	for r := range hls.Renditions {
 		found := c.playlists[r]
 		if f.plain.size[r] = found.size; slices.EqualFunc(found.entries, wanted[r], func(a, b plainEntry) bool { return a.name == b.name && a.span == b.span }) {
 			continue
 		}
-		text, previous := plainHeader(c.expiry.Plain[r]), stored{}
-		for _, e := range wanted[r] {
-			text, previous = e.appendTo(text, previous), e.stored
-		}
+		text := plainText(wanted[r], c.expiry.Plain[r])
 		derived := plainPlaylist{wanted[r], ended || found.ended, int64(len(text))}
 		if derived.ended {
 			text = append(text, hls.EndTag...)
@@ -79,10 +98,66 @@ func (f *folder) derivePlaylists() error {
 	return f.writeIndex()
 }
 
+// prefixOf begins the names of the playlists that have a codec's takes, once another codec has followed.
+func prefixOf(codec media.Codec) string {
+	return strings.ToLower(codec.String()) + "-"
+}
+
+// deriveOtherCodecs gives each earlier codec playlists and an index of its own, and removes those that name nothing. The recording may be nil.
+func (f *folder) deriveOtherCodecs(whole *Recording) (err error) {
+	for codec := range cmaf.Blanks {
+		texts := map[string][]byte{}
+		if whole != nil && codec != f.plain.codec && slices.Contains(codecsOf(whole.takes), codec) {
+			if texts, err = endedPlaylists(whole.OfCodec(codec), prefixOf(codec)); err != nil {
+				return err
+			}
+		}
+		for _, name := range playlistNames() {
+			if text := texts[name]; text != nil {
+				err = f.create(prefixOf(codec)+name, text)
+			} else if !isAbsent(f.path, prefixOf(codec)+name) {
+				err = f.remove(prefixOf(codec) + name)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// playlistNames has the index last.
+func playlistNames() (names []string) {
+	for r := range hls.Renditions {
+		names = append(names, r.Playlist())
+	}
+	return append(names, indexName)
+}
+
+// endedPlaylists returns those of a recording that will not grow, by their names without the prefix.
+func endedPlaylists(part *Recording, prefix string) (map[string][]byte, error) {
+	offers, err := part.Offers()
+	if errors.Is(err, fs.ErrNotExist) || len(offers) == 0 && err == nil { // as in writeIndex
+		return nil, nil
+	}
+	entries, _ := new(plainFiles).plainEntries(part)
+	texts := map[string][]byte{indexName: hls.Index(offers, func(o hls.Offer) string { return prefix + o.Rendition.Playlist() })}
+	for _, o := range offers {
+		texts[o.Rendition.Playlist()] = append(plainText(entries[o.Rendition], numbering{}), hls.EndTag...)
+	}
+	return texts, err
+}
+
 // listPlain adds a segment to its rendition's playlist, in place of any end tag.
 func (f *folder) listPlain(s stored) error {
 	r, c := s.rendition, f.contents
 	e, size := plainEntry{s, f.plain.spanOf(s)}, f.plain.size[r]
+	if r.IsVideo() {
+		f.plain.codec = cmaf.VideoOf(s.init)
+	}
+	if s.init != f.plain.last[r].init { // the index may have to state another size
+		f.plain.indexed = false
+	}
 	var text []byte
 	if size == 0 {
 		text, f.plain.indexed = plainHeader(c.expiry.Plain[r]), false
@@ -113,7 +188,7 @@ func (f *folder) writeIndex() error {
 	if err != nil || recording.Empty() {
 		return err
 	}
-	offers, err := recording.Offers()
+	offers, err := recording.OfCodec(f.plain.codec).Offers()
 	if err == nil {
 		err = f.create(indexName, hls.Index(offers, func(o hls.Offer) string { return o.Rendition.Playlist() }))
 	}

@@ -133,7 +133,7 @@ func (f *folder) removeAll(before time.Time, hadSegments bool) error {
 	for _, name := range slices.AppendSeq([]string{scratchName, indexName}, maps.Keys(files)) {
 		err = errors.Join(err, f.remove(name))
 	}
-	f.recent = nil
+	f.recent, err = nil, errors.Join(err, f.deriveOtherCodecs(nil))
 	for _, path := range []string{filepath.Join(f.path, takesFolder), f.path, filepath.Dir(f.path)} {
 		_ = syscall.Rmdir(path) // a symbolic link stays, as does a folder with anything else in it
 	}

@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -162,6 +163,9 @@ func (f *folder) store(segment *hls.Segment) error {
 			return err
 		}
 	}
+	if err := f.noteRewind(segment); err != nil {
+		return err
+	}
 	if err := f.noteResumption(segment); err != nil {
 		return err
 	}
@@ -241,7 +245,10 @@ func (f *folder) storePiece(p *piece, init *cmaf.Init, line journalLine) error {
 		return errChanged
 	}
 	err := f.write(s.publication, s.start-s.ahead, line)
-	if err == nil {
+	if codec := cmaf.VideoOf(s.init); err == nil && s.rendition.IsVideo() && cmp.Or(f.plain.codec, codec) != codec {
+		f.reader.forget()
+		err = f.refresh()
+	} else if err == nil {
 		err = f.listPlain(s)
 	}
 	if err != nil {
@@ -259,7 +266,7 @@ func (f *folder) write(publication media.PublicationName, timeOfDay media.Positi
 	} else {
 		t := c.find(publication)
 		if t == nil {
-			if t = (&take{publication: publication, order: timeOfDay}); len(c.takes) > 0 {
+			if t = (&take{publication: publication, order: timeOfDay, placed: true}); len(c.takes) > 0 {
 				t.order = max(timeOfDay, c.takes[len(c.takes)-1].order+1)
 			}
 		}
@@ -284,7 +291,7 @@ func (f *folder) beginJournal(t *take, timeOfDay media.Position, lines []journal
 		return err
 	}
 	c, extent := f.contents, journalExtent{take: t}
-	text := appendChecked(nil, journalLine{Take: &takeHeader{Version, t.publication, t.order}})
+	text := appendChecked(nil, journalLine{Take: &takeHeader{Version, t.publication, t.order, t.placed}})
 	for _, line := range lines {
 		text = appendChecked(text, line)
 		extent.add(line)

@@ -29,6 +29,8 @@ type journalLine struct {
 	Settled media.Position `json:"settled,omitzero"`
 	// Ended says that the take ends at this position, and lacks nothing that its holes do not name.
 	Ended media.Position `json:"ended,omitzero"`
+	// Rewound says that the clock has gone back, so the take comes after those whose positions it shares.
+	Rewound bool `json:"rewound,omitzero"`
 }
 
 // takeHeader says to which take a journal belongs.
@@ -37,6 +39,8 @@ type takeHeader struct {
 	Publication media.PublicationName `json:"publication"`
 	// Order places the take among the others. It is the time of day of its start, or just after the take before if the clock has gone back.
 	Order media.Position `json:"order"`
+	// Placed says that the take has a line with Rewound if that is so.
+	Placed bool `json:"placed,omitzero"`
 }
 
 type segmentLine struct {

@@ -39,7 +39,7 @@ type numbering struct {
 // the audio, another layer stands in for one that has stopped, and a still picture for all of them.
 func (r *Recording) Playlist(rendition hls.Rendition, ended, slides bool) hls.Playlist {
 	p := hls.Playlist{Ended: ended}
-	if rendition.IsVideo() && r.firstCodec() == 0 {
+	if rendition.IsVideo() && firstCodecOf(r.takes) == 0 {
 		return p
 	}
 	all := r.fullListing(rendition, ended)
@@ -58,9 +58,12 @@ func (r *Recording) Playlist(rendition hls.Rendition, ended, slides bool) hls.Pl
 		p.Slide(numbers.Entries, numbers.Discontinuities)
 	}
 	p.Entries = make([]hls.Entry, len(entries))
-	codec := r.firstCodec()
+	codecs := map[media.PublicationName]media.Codec{}
+	for i, codec := range codecsOf(r.takes) {
+		codecs[r.takes[i].publication] = codec
+	}
 	for i, e := range entries {
-		if e.name == blankName {
+		if codec := codecs[e.take.publication]; e.name == blankName {
 			e.name, e.init = nameOfBlank(codec), cmaf.Blanks[codec].Init.Name
 		}
 		p.Entries[i] = hls.Entry{Name: e.name, Init: e.init, Start: e.start - e.dated, Length: e.end - e.start, Discontinuity: i > 0 && e.span != entries[i-1].span}

@@ -39,10 +39,11 @@ type scene struct {
 }
 
 func newRecording(p place, c *contents) *Recording {
-	r := &Recording{place: p, takes: make([]take, len(c.takes)), absent: c.absent, expiry: c.expiry}
-	for i, t := range c.takes {
-		r.takes[i] = *t // the writer only appends to its slices
-	}
+	return recordingOf(p, onOneTimeline(c.takes), c.absent, c.expiry)
+}
+
+func recordingOf(p place, takes []take, absent map[string]bool, e expiry) *Recording {
+	r := &Recording{place: p, takes: takes, absent: absent, expiry: e}
 	r.whole, r.final = sync.OnceValue(r.scenes), sync.OnceValue(r.findFinal)
 	r.part = r.whole
 	return r
@@ -80,18 +81,6 @@ func (r *Recording) segments(rendition hls.Rendition) (segments []stored) {
 		segments = append(segments, s.segments[rendition]...)
 	}
 	return segments
-}
-
-// firstCodec returns that of the recording's first video, or zero if it has none.
-func (r *Recording) firstCodec() media.Codec {
-	for i := range r.takes {
-		for _, own := range r.takes[i].segments[:media.MaxLayers] {
-			if len(own) > 0 {
-				return cmaf.VideoOf(own[0].init)
-			}
-		}
-	}
-	return 0
 }
 
 // Streams lists a broadcast's recorded streams. Those with video and audio come first, and those without video last.
@@ -166,13 +155,33 @@ func (r *Recording) Offers() (offers []hls.Offer, err error) {
 		if len(segments) == 0 {
 			continue
 		}
-		init, err := r.readInit(segments[0])
+		init, err := r.largestInit(segments)
 		if err != nil {
 			return nil, err
 		}
 		offers = append(offers, hls.Offer{Rendition: rendition, Init: init, Bitrate: bitrateOf(segments), FrameRate: r.frameRate(init, segments)})
 	}
 	return offers, nil
+}
+
+// largestInit returns the initialisation section that asks most of a player, among those of some segments' first codec.
+func (r *Recording) largestInit(segments []stored) (largest *cmaf.Init, _ error) {
+	seen := map[string]bool{}
+	for _, s := range segments {
+		if seen[s.init] || cmaf.VideoOf(s.init) != cmaf.VideoOf(segments[0].init) {
+			continue
+		}
+		init, err := r.readInit(s)
+		if seen[s.init] = true; err != nil && largest == nil {
+			return nil, err
+		} else if err != nil { // the segments before it still play
+			continue
+		}
+		if largest == nil || init.Width*init.Height > largest.Width*largest.Height {
+			largest = init
+		}
+	}
+	return largest, nil
 }
 
 // frameRate returns that of a layer's first whole segment, or zero if that cannot be read.
