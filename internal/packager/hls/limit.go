@@ -16,7 +16,7 @@ func (s *Stream) Allowed(layers int) (allowed []Rendition) {
 	var ladder []media.Rung
 	for r := range Rendition(media.MaxLayers) {
 		if t := &s.tracks[r]; t.publication == s.publication.Name && t.init != nil {
-			tracks, ladder = append(tracks, t), append(ladder, media.Rung{Pixels: int(t.init.Width) * int(t.init.Height), Rate: t.window.bitrate().Mean(), Offered: s.layers})
+			tracks, ladder = append(tracks, t), append(ladder, media.Rung{Pixels: t.init.Width * t.init.Height, Rate: t.window.bitrate().Mean(), Offered: s.layers})
 		}
 	}
 	running, ranks, lowest := s.running(), media.Ranks(ladder), -1

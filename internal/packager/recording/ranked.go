@@ -25,7 +25,7 @@ func (r *Recording) Ranked() (*Recording, error) {
 			if err != nil {
 				return nil, err
 			}
-			slots, ladder = append(slots, hls.Rendition(slot)), append(ladder, media.Rung{Pixels: int(init.Width) * int(init.Height), Rate: bitrateOf(own).Mean()})
+			slots, ladder = append(slots, hls.Rendition(slot)), append(ladder, media.Rung{Pixels: init.Width * init.Height, Rate: bitrateOf(own).Mean()})
 		}
 		ranks := media.Ranks(ladder)
 		ranked.slots[t] = slices.SortedFunc(slices.Values(slots), func(a, b hls.Rendition) int {

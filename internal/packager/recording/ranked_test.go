@@ -42,7 +42,7 @@ func TestARankedReplayKeepsToEachTakesOwnLadder(t *testing.T) {
 			}
 			for _, entry := range entries {
 				ladder := ladders[(entry.Start-noon+media.Second)/(20*media.Second)]
-				if height := int(testkit.Must(ranked.readInit(stored{init: entry.Init})).Height); height != ladder[min(int(rank), len(ladder)-1)] {
+				if height := testkit.Must(ranked.readInit(stored{init: entry.Init})).Height; height != ladder[min(int(rank), len(ladder)-1)] {
 					t.Fatalf("seed %d: of %v, rank %d has a height of %d", seed, ladder, rank, height)
 				}
 			}
