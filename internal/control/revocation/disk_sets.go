@@ -160,25 +160,45 @@ func (t *tender) chooseExtras(sets []diskSet) (extras []string, wanted bool) {
 		}
 	}
 	t.missedSince, extras = missedSince, extras[:min(len(extras), setSize-len(voters))]
-	for len(voters)+len(extras) < setSize {
-		free := slices.DeleteFunc(slices.Clone(view.Alive), func(m fleet.Member) bool { return !fit(m) || slices.Contains(extras, m.Alias()) })
-		if len(free) == 0 {
-			return nil, false
+	fill := func(extras []string) []string {
+		for len(voters)+len(extras) < setSize {
+			free := slices.DeleteFunc(slices.Clone(view.Alive), func(m fleet.Member) bool { return !fit(m) || slices.Contains(extras, m.Alias()) })
+			if len(free) == 0 {
+				return nil
+			}
+			extras = append(extras, safest(view, free, slices.Concat(voters, extras)).Alias())
 		}
-		extras = append(extras, safest(view, free, slices.Concat(voters, extras)).Alias())
+		return slices.Sorted(slices.Values(extras))
 	}
-	slices.Sort(extras)
+	// Members stay, unless the loss of one zone would take fewer of another set.
+	inOneZone := func(extras []string) (most int) {
+		for _, count := range countByZone(view, slices.Concat(voters, extras)) {
+			most = max(most, count)
+		}
+		return most
+	}
+	if extras = fill(extras); extras == nil {
+		return nil, false
+	}
+	if fresh := fill(nil); fresh != nil && inOneZone(fresh) < inOneZone(extras) {
+		return fresh, true
+	}
 	return extras, true
 }
 
-// safest returns the node that is least likely to go with a set's other members, or when the fleet shrinks.
-func safest(view *fleet.View, free []fleet.Member, members []string) fleet.Member {
+func countByZone(view *fleet.View, members []string) map[string]int {
 	inZone := map[string]int{}
 	for _, name := range members {
 		if member, listed := view.Find(name); listed {
 			inZone[member.Zone]++
 		}
 	}
+	return inZone
+}
+
+// safest returns the node that is least likely to go with a set's other members, or when the fleet shrinks.
+func safest(view *fleet.View, free []fleet.Member, members []string) fleet.Member {
+	inZone := countByZone(view, members)
 	tier := func(m fleet.Member) int {
 		return slices.IndexFunc([]fleet.Role{fleet.Relay, fleet.Origin}, m.Has)
 	}
