@@ -26,11 +26,11 @@ const namedBroadcasts, detailedBroadcasts = 500, 50
 
 // counting is the node's part in telling operators of their audience.
 type counting struct {
-	register    audience.Register
-	collector   *admin.Collector
-	usage       *replica.Set[usage.Entry]
-	usageDamage string          // what was wrong with its file at the start
-	sessionLog  *sessionlog.Log // nil without --session-log
+	register   audience.Register
+	collector  *admin.Collector
+	usage      *replica.Set[usage.Entry]
+	usageAside []string        // the damaged files of it that were there at the start
+	sessionLog *sessionlog.Log // nil without --session-log
 }
 
 func (n *Node) peers() peers.Peers {
@@ -43,6 +43,7 @@ func (n *Node) startCounting() error {
 		return err
 	}
 	n.register.Node, n.collector = n.plan.Name, admin.NewCollector(n.peers(), &n.register, n.usage)
+	n.collector.UsageDamaged = func() bool { return n.usageDamage() != "" }
 	n.register.Revoked = func(holder signal.Holder) bool { return n.verifier().CheckHolder(holder) != nil }
 	return n.openSessionLog()
 }

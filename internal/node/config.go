@@ -89,6 +89,7 @@ type plan struct {
 	acme        *acme.Certificate      // in place of that
 	revocations *token.Revocations     // nil without a file
 	iceServers  []frontdoor.ICEServer
+	givenName   string // empty if the node has its host's
 	stateHome   string // what holds the state directory, if that is a default one
 
 	adminCertificate *frontdoor.Certificate // nil if the admin listener speaks plain HTTP
@@ -133,7 +134,7 @@ func (p *plan) identify() error {
 		return errors.New("--no-door cannot go with --role door")
 	}
 	host, _ := os.Hostname() // without one, the check below asks for a name
-	p.Name = cmp.Or(p.Name, host)
+	p.givenName, p.Name = p.Name, cmp.Or(p.Name, host)
 	if err := signal.CheckName("node", p.Name); err != nil {
 		return fmt.Errorf("--name: %s", signal.AsRefusal(err).Detail)
 	}

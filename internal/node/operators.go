@@ -3,21 +3,16 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"os"
-	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/frontdoor"
-	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/api"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/check"
-	"spillway.example/spillway/internal/ops/usage"
 )
 
 // operators returns the handler of the admin listener.
@@ -58,30 +53,4 @@ func (p *plan) readAdminCertificate() (err error) {
 		p.adminCertificate, err = frontdoor.LoadCertificate(p.AdminCert, p.AdminKey)
 	}
 	return err
-}
-
-// openUsage reads the ledger of what broadcasts have used. A damaged one may be the only copy, so it is set aside. The event must go on without it.
-func (n *Node) openUsage() (err error) {
-	path := n.plan.statePath("usage.log")
-	if n.usage, err = replica.Open(path, usage.Rules); err != nil {
-		aside := fmt.Sprint(path, ".damaged-", time.Now().Unix())
-		n.usageDamage = fmt.Sprintf("its usage could not be read (%v), so it has only what other nodes had; the file is now %s", err, aside)
-		if err := os.Rename(path, aside); err != nil {
-			return fmt.Errorf("--state-dir: %w", err)
-		}
-		if n.usage, err = replica.Open(path, usage.Rules); err != nil {
-			return fmt.Errorf("--state-dir: %w", err)
-		}
-	}
-	n.closeState(n.usage.Close)
-	return nil
-}
-
-func (n *Node) usageWarnings() []string {
-	if err := n.usage.Problem(); err != nil {
-		return []string{"it cannot write the broadcasts' usage to disk: " + err.Error()}
-	} else if n.usageDamage != "" {
-		return []string{n.usageDamage}
-	}
-	return nil
 }

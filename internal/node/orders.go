@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"os"
 	"time"
 
 	"spillway.example/spillway/internal/media"
@@ -13,6 +14,9 @@ import (
 func (n *Node) readOrders() (err error) {
 	if n.savedOrders, err = orders.OpenSaved(n.plan.statePath("orders.log"), n.plan.statePath("order-history.log")); err != nil {
 		n.log.Warn("the operators' orders are copied anew from the other nodes", "error", err)
+	}
+	if _, err := os.Stat(n.plan.statePath("orders.log")); err != nil { // later, an old order could outlast its withdrawal
+		n.adoptSiblings("orders.log", n.savedOrders.Adopt)
 	}
 	n.closeState(n.savedOrders.Close)
 	return nil

@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"path/filepath"
 	"strconv"
 
 	"spillway.example/spillway/internal/control/revocation"
@@ -18,11 +17,7 @@ func (n *Node) openRevocations() error {
 	if err != nil {
 		return fmt.Errorf("--state-dir: %w; if you move that file away, the node copies the voters' revocations", err)
 	}
-	for _, directory := range n.siblingStates() {
-		if err := store.Adopt(filepath.Join(directory, storedRevocations)); err != nil {
-			n.log.Warn("the revocations in another of the fleet's state directories are left out", "error", err)
-		}
-	}
+	n.adoptSiblings(storedRevocations, store.Adopt)
 	roll, err := revocation.OpenRoll(n.plan.statePath("members.log"), n.plan.statePath("members.json"))
 	if err != nil {
 		n.log.Warn("the list of members is begun again, so revoke may not name a node that is cut off", "error", err)

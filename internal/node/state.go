@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -32,7 +33,7 @@ func (n *Node) lockState() (err error) {
 			return fmt.Errorf("--state-dir: %w", err)
 		}
 	case home != "":
-		if directory, err = statefile.Claim(home, n.plan.Name, n.ring.Marks()); err != nil {
+		if directory, err = statefile.Claim(home, n.stateOwner()); err != nil {
 			return fmt.Errorf("the node cannot keep its state under %s: %w; give --state-dir a directory that it can write to, and that outlasts a restart", home, err)
 		}
 		n.plan.StateDir, n.plan.stateHome = directory.Path, home
@@ -48,13 +49,33 @@ func (n *Node) lockState() (err error) {
 	return nil
 }
 
+// stateOwner describes the node to its default directories. Its seat is what a new host name and a new secret leave as it was.
+// Two nodes with one seat cannot run on one machine at once.
+func (n *Node) stateOwner() statefile.Owner {
+	owner := statefile.Owner{Name: n.plan.Name, Marks: n.ring.Marks(), Source: n.ring.File()}
+	if n.plan.gossip.Port() != 0 {
+		owner.Seat = fmt.Sprintf("%q at %s", n.plan.givenName, n.plan.Gossip)
+		owner.Source = cmp.Or(owner.Source, "the variable of "+owner.Seat)
+	}
+	return owner
+}
+
+// adoptSiblings has a reader take in the file of a name from each of siblingStates.
+func (n *Node) adoptSiblings(name string, adopt func(path string) error) {
+	for _, directory := range n.siblingStates() {
+		if err := adopt(filepath.Join(directory, name)); err != nil {
+			n.log.Warn("a file in another of the fleet's state directories is left out", "error", err)
+		}
+	}
+}
+
 // siblingStates returns the other default directories that the node's fleet has on this machine.
-// One may be the node's own, from a start under another host name or beside a namesake.
+// One may be the node's own, from a start under another name or beside a namesake.
 func (n *Node) siblingStates() []string {
 	if n.plan.stateHome == "" {
 		return nil
 	}
-	paths, err := statefile.Marked(n.plan.stateHome, n.ring.Marks())
+	paths, err := statefile.Marked(n.plan.stateHome, n.stateOwner())
 	if err != nil {
 		n.log.Warn("the fleet's other state directories are not read", "error", err)
 	}

@@ -268,6 +268,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Viewers of an ended broadcast still counted](ended-broadcast-keeps-its-viewers.md)
 - [When the chosen commentary ended, another language played](ended-commentary-gives-way-to-another.md)
 - [Streams that ended together stayed listed](ended-streams-stayed-listed.md)
+- [An error message in the secret file became a node's only secret](error-message-becomes-the-secret.md)
 - [Evening out went wrong beside an edge whose calls were cut](evening-out-beside-a-cut-edge.md)
 - [A long recording is slow to replay, and loses to a short one](every-request-parses-the-recording.md)
 - [An expected failure hid crashes and damaged frames](expected-failures-hid-worse.md)
@@ -464,6 +465,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge's viewers get no backups in its first half second](new-edge-has-no-backups.md)
 - [A node under a new name admits the holders that it had revoked](new-name-loses-revocations.md)
 - [A new relay had nothing from before its fetch](new-relay-lacked-earlier-chunks.md)
+- [A new secret or host name gave a node an empty state directory](new-secret-or-host-name-loses-the-state.md)
 - [Newcomers go to an edge that no viewer reaches](newcomers-go-to-an-unreached-edge.md)
 - [Beside a silent machine, a page whose stream had ended never found the next](next-stream-never-found.md)
 - [`SpillwaySeatsRunningOut` cannot fire with a reserve](no-alert-with-a-reserve.md)
@@ -486,6 +488,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An old message stayed over the video after a fall back to HLS](old-message-over-hls.md)
 - [An earlier narrower token's timer ends a session early](old-timer-ends-a-narrowed-session.md)
 - [The newer of two senders was replaced by the older](older-sender-wins.md)
+- [One wrong bit discarded all usage, and no reading said so](one-bit-discards-the-usage.md)
 - [A session's requests went only to the door that granted it](one-door-for-a-session.md)
 - [A door passed one edge's `draining` or `unfed` off as the fleet's](one-edge-speaks-for-the-fleet.md)
 - [The doubt about one layer held up the viewers of all](one-layers-doubt-on-all.md)
@@ -641,6 +644,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An origin closed healthy senders when its children changed](sent-away-on-a-guess.md)
 - [Clients were sent back to nodes that they could not reach](sent-back-to-unreachable-node.md)
 - [A session's line hid 15 s on a narrowed link](session-line-hides-trouble.md)
+- [After a power cut, the session log's next line was no JSON](session-log-after-a-power-cut.md)
 - [Two sessions can carry the same pictures in a drain across a split](sessions-overlap-across-a-split.md)
 - [A backup refused a session whose partner held its last seat](shared-seat-refused-at-a-full-backup.md)
 - [An address from 100.64.0.0/10 counts as public](shared-space-counts-as-public.md)

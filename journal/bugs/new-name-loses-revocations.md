@@ -18,6 +18,6 @@ A second `spillway node` also left an empty `NAME+2` before it failed on its por
 **Fix.** As chosen. Only entries are taken, so a new directory still counts as an empty disk in a cold start. A node now opens its ports before it claims a directory.
 It also starts if it cannot update its own directory's marks, which a full disk after a rotation had prevented.
 
-**Limits.** Timed messages and unsent webhooks stay under the former name. A node that has `--state-dir`, another `$HOME` or none reads no default directory of an earlier run.
+**Limits.** Timed messages and unsent webhooks stay under a former `--name`, but [follow a new host name](new-secret-or-host-name-loses-the-state.md). A node that has `--state-dir`, another `$HOME` or none reads no default directory of an earlier run.
 
 **Tests.** `TestALoneNodeKeepsItsRevocationsUnderANewName`, `TestANodeThatIsStartedTwiceTakesNoSecondDirectory` and `TestANodeStartsOnAFullDiskAfterARotation`.

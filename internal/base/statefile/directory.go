@@ -1,11 +1,13 @@
 package statefile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -37,31 +39,46 @@ func Lock(path string) (*Directory, error) {
 // Close gives the directory up.
 func (d *Directory) Close() { d.lock.Close() }
 
-// Claim locks the first of the directories NAME, NAME+2, NAME+3 and so on that is not in use, and is either new or has one of the marks.
-// So owners that share a name and no mark never see each other's files.
-func Claim(parent, name string, marks []string) (*Directory, error) {
-	for number := 1; ; number++ {
-		path := filepath.Join(parent, name)
-		if number > 1 {
-			path += fmt.Sprint("+", number)
-		}
-		d, err := Lock(path)
+// Owner is what a directory is recognised by.
+type Owner struct {
+	Name string
+	// Marks are shared by a group of owners. So is Source, if set, which says where the marks come from, and outlasts them.
+	// Owners with none of these in common never see each other's files.
+	Marks  []string
+	Source string
+	// Seat, if set, tells an owner from the others of its group, and stays the same under another Name.
+	Seat string
+}
+
+// Claim locks the owner's directory, which is one of NAME, NAME+2, NAME+3 and so on.
+// That is the best of its group's that is not in use, renamed if it had another name, or else a new one.
+func Claim(parent string, owner Owner) (*Directory, error) {
+	if err := MakeDirectory(parent); err != nil {
+		return nil, err
+	}
+	candidates, err := owner.candidates(parent)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range candidates {
+		d, err := Lock(c.path)
 		if errors.Is(err, ErrInUse) {
 			continue
 		} else if err != nil {
 			return nil, err
 		}
-		found, err := marksIn(path).Load()
-		switch {
-		case err != nil:
-			err = fmt.Errorf("%w; if that directory is this node's, delete the file", err)
-		case found == nil:
-			err = marksIn(path).Save(marks)
-		case !overlap(found, marks):
+		if now, _ := marksIn(c.path).Load(); !slices.Equal(now, c.marks) { // another owner has had it meanwhile
 			d.Close()
 			continue
-		case !slices.Equal(found, marks):
-			_ = marksIn(path).Save(marks) // on a full disk the old marks still find it, and the next start tries again
+		}
+		if !c.named {
+			err = d.rename(owner.unusedPath(parent))
+		}
+		if err == nil && !slices.Equal(c.marks, owner.stored()) {
+			// On a full disk the old marks still find it, and the next start tries again.
+			if saving := marksIn(d.Path).Save(owner.stored()); c.marks == nil {
+				err = saving
+			}
 		}
 		if err != nil {
 			d.Close()
@@ -69,14 +86,80 @@ func Claim(parent, name string, marks []string) (*Directory, error) {
 		}
 		return d, nil
 	}
+	if err := MakeDirectory(owner.unusedPath(parent)); err != nil { // the next pass finds it
+		return nil, err
+	}
+	return Claim(parent, owner)
 }
 
-// Marked returns every directory that was claimed with one of the marks, under any name and whether or not it is in use.
-func Marked(parent string, marks []string) (paths []string, _ error) {
+type candidate struct {
+	path  string
+	marks []string // nil if it is new
+	named bool     // it has the owner's name
+	// Of those that are alike in that, the best has one of the Marks, and then the Seat.
+	marked, seated bool
+}
+
+// candidates returns the directories that may be the owner's, the best first.
+func (o Owner) candidates(parent string) (all []candidate, _ error) {
+	entries, err := os.ReadDir(parent)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range entries {
+		name, _, _ := strings.Cut(entry.Name(), "+")
+		c := candidate{path: filepath.Join(parent, entry.Name()), named: name == o.Name}
+		if c.marks, err = marksIn(c.path).Load(); err != nil && c.named {
+			return nil, fmt.Errorf("%w; if that directory is this node's, delete the file", err)
+		}
+		c.marked, c.seated = overlap(c.marks, o.Marks), slices.Contains(c.marks, o.Seat)
+		if ours := c.marked || slices.Contains(c.marks, o.Source); ours && c.seated || c.named && (ours || c.marks == nil) {
+			all = append(all, c)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b candidate) int {
+		return cmp.Or(trueFirst(a.marks != nil, b.marks != nil), trueFirst(a.named, b.named), trueFirst(a.marked, b.marked), trueFirst(a.seated, b.seated))
+	})
+	return all, nil
+}
+
+func trueFirst(a, b bool) int {
+	if a == b {
+		return 0
+	} else if a {
+		return -1
+	}
+	return 1
+}
+
+func (o Owner) stored() []string {
+	return slices.DeleteFunc(append(slices.Clone(o.Marks), o.Source, o.Seat), func(mark string) bool { return mark == "" })
+}
+
+func (o Owner) unusedPath(parent string) string {
+	path := filepath.Join(parent, o.Name)
+	for number := 2; ; number++ {
+		if _, err := os.Lstat(path); err != nil { // any other error shows when it is made
+			return path
+		}
+		path = filepath.Join(parent, fmt.Sprint(o.Name, "+", number))
+	}
+}
+
+func (d *Directory) rename(path string) error {
+	if err := os.Rename(d.Path, path); err != nil {
+		return err
+	}
+	d.Path = path
+	return syncDirectory(filepath.Dir(path))
+}
+
+// Marked returns every directory of the owner's group, under any name and whether or not it is in use.
+func Marked(parent string, owner Owner) (paths []string, _ error) {
 	entries, err := os.ReadDir(parent)
 	for _, entry := range entries {
 		path := filepath.Join(parent, entry.Name())
-		if found, err := marksIn(path).Load(); err == nil && overlap(found, marks) {
+		if found, err := marksIn(path).Load(); err == nil && (overlap(found, owner.Marks) || slices.Contains(found, owner.Source)) {
 			paths = append(paths, path)
 		}
 	}

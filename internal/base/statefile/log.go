@@ -59,6 +59,23 @@ func OpenLog(path string, version int) (_ *Log, values []json.RawMessage, err er
 	return l, values[1:], nil
 }
 
+// WholeValues returns those of a Log's values that match their checksums, however damaged the file is.
+func WholeValues(path string, version int) (values []json.RawMessage, _ error) {
+	text, err := os.ReadFile(path)
+	for line := range bytes.Lines(text) {
+		_, value, _ := bytes.Cut(bytes.TrimSuffix(line, []byte("\n")), []byte(" "))
+		var stored int
+		switch {
+		case !bytes.Equal(line, lineOf(value)):
+		case json.Unmarshal(value, &stored) != nil:
+			values = append(values, value)
+		case stored > version:
+			return nil, fmt.Errorf("%s has format %d, and this release reads up to %d", path, stored, version)
+		}
+	}
+	return values, err
+}
+
 func lineOf(value []byte) []byte {
 	return fmt.Appendf(nil, "%08x %s\n", crc32.ChecksumIEEE(value), value)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"sync"
 
@@ -31,14 +32,30 @@ func New[R any](rules Rules[R]) *Set[R] {
 	return &Set[R]{rules: rules, process: rand.Uint64(), latest: map[string]*change[R]{}, cursors: map[string]Cursor{}}
 }
 
-// OpenOrBegin is Open for records that a node can do without. Beside an error it returns an empty Set, whose first Save replaces the file.
+// OpenOrBegin is Open for records that a node can do without. Beside an error it returns a Set with the records that are whole, whose first Save replaces the file.
 func OpenOrBegin[R any](path string, rules Rules[R]) (*Set[R], error) {
 	s, err := Open(path, rules)
 	if err != nil {
 		s = New(rules)
 		s.file.log, _ = statefile.NewLog(path, fileVersion) // without a directory, it is only in memory
+		_ = s.Adopt(path)                                   // the error of Open says what is wrong
 	}
 	return s, err
+}
+
+// Adopt merges the records that are whole in another Set's file, if that is there. It may be damaged, or in use.
+func (s *Set[R]) Adopt(path string) error {
+	lines, err := statefile.WholeValues(path, fileVersion)
+	for _, line := range lines {
+		var records []R
+		if json.Unmarshal(line, &records) == nil {
+			s.Merge(records...)
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }
 
 // Open reads a Set from its file, if there is one, and writes nothing. With an empty path, the Set is only in memory.

@@ -18,6 +18,19 @@ const remedy = "; if the file is right, restart the node"
 // generated matches the secrets that Generate makes.
 var generated = regexp.MustCompile(`^[A-Z2-7]{52}$`)
 
+// word matches what other generators make, and few messages.
+var word = regexp.MustCompile(`^[\w+/=.~-]+$`)
+
+// mayReplace reports whether some lines that have none of the secrets in force are secrets too, as for a node that has missed a rotation.
+// Anybody could sign with an error message that was saved in their place.
+func (r *Ring) mayReplace(lines []string) bool {
+	like := word
+	if slices.ContainsFunc(r.inForce, generated.MatchString) {
+		like = generated
+	}
+	return !slices.ContainsFunc(lines, func(line string) bool { return !like.MatchString(line) })
+}
+
 // Load reads a ring from a file in the format of Parse.
 func Load(path string) (*Ring, error) {
 	ring := &Ring{path: path}
@@ -66,6 +79,9 @@ func (r *Ring) Reload() (changed bool, err error) {
 		default:
 			waits = !settled
 		}
+	}
+	if kept := slices.ContainsFunc(r.inForce, func(old string) bool { return slices.Contains(secrets, old) }); !kept && len(r.inForce) > 0 && !r.mayReplace(secrets) {
+		return false, fmt.Errorf("secret file %s: it has none of the secrets in force, and text that is unlike them, such as an error message"+remedy, r.path)
 	}
 	if waits || slices.Equal(secrets, r.inForce) {
 		return false, nil

@@ -146,15 +146,20 @@ func (r *Ring) Keys(purpose Purpose) [][]byte {
 	return keys
 }
 
-// Marks identify the fleet without giving a secret away. Two rings have one in common if they share a secret or a file.
+// Marks identify the fleet without giving a secret away. Two rings have one in common if they share a secret.
 func (r *Ring) Marks() (marks []string) {
 	for _, keys := range *r.secrets.Load() {
 		marks = append(marks, keys.name())
 	}
-	if path, err := filepath.Abs(r.path); r.path != "" && err == nil {
-		marks = append(marks, path)
-	}
 	return marks
+}
+
+// File returns the absolute path from which the ring was loaded, or "".
+func (r *Ring) File() string {
+	if path, err := filepath.Abs(r.path); r.path != "" && err == nil {
+		return path
+	}
+	return ""
 }
 
 // PSKName names the key with which this node dials a link.

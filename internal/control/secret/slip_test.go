@@ -50,3 +50,23 @@ func TestANewSecretThatWasPastedBadlyCanBeMended(t *testing.T) {
 		}
 	}
 }
+
+func TestAnErrorMessageReplacesNoSecretButANewSecretDoes(t *testing.T) {
+	made, own := secret.Generate(), "q0Zp3+vXk1/Lw8TfYb2mHg=="
+	for _, c := range []struct {
+		old, text string
+		taken     bool
+	}{
+		{made, `{"errors":["permission denied"]}`, false}, {made, "AccessDeniedException", false}, {made, secret.Generate(), true},
+		{own, "error: the token has expired", false}, {own, "<h1>502-Bad-Gateway</h1>", false}, {own, "7cJd9/aQe4+Ns6UxKr1oVw==", true}, {own, made, true},
+	} {
+		path := filepath.Join(t.TempDir(), "cluster.key")
+		testkit.Must(0, os.WriteFile(path, []byte(c.old), 0o600))
+		ring := testkit.Must(secret.Load(path))
+		testkit.Must(0, os.WriteFile(path, []byte(c.text), 0o600))
+		_, _ = ring.Reload()
+		if changed, err := ring.Reload(); changed != c.taken || (err == nil) != c.taken {
+			t.Errorf("with %q, changed is %v, and the error %v", c.text, changed, err)
+		}
+	}
+}

@@ -36,6 +36,9 @@ const (
 
 // Collector is a node's part in counting the fleet's audience. Every node gives its counts, and the first few origins add them up.
 type Collector struct {
+	// UsageDamaged, if set, reports whether the node has lost some of its ledger.
+	UsageDamaged func() bool
+
 	others    peers.Peers
 	register  *audience.Register
 	collector audience.Collector

@@ -55,6 +55,9 @@ func (c *Collector) Usage(ctx context.Context) (all []status.Usage, unreached []
 	slices.Sort(asked)
 	asked = slices.Compact(asked)
 	unreached = c.usage.PullAll(ctx, asked)
+	if len(asked) <= 1 && c.UsageDamaged != nil && c.UsageDamaged() { // no other node has what this one has lost
+		unreached = append(unreached, c.others.Name)
+	}
 	all = usage.Sum(c.usage.All())
 	c.usage.Offer(ctx, slices.DeleteFunc(asked, func(node string) bool { return node == c.others.Name || slices.Contains(unreached, node) }))
 	if err := c.usage.Save(); err != nil {

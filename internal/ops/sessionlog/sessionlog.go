@@ -2,6 +2,7 @@
 package sessionlog
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,12 +39,45 @@ func Open(path string, log *slog.Logger) (*Log, error) {
 	if err := l.append(nil); err != nil {
 		return nil, err
 	}
+	if path != "-" {
+		if err := endLastLine(path); err != nil {
+			log.Warn("the session log may end in an unfinished line", "error", err)
+		}
+	}
 	l.queue = logqueue.New(l, func(_ io.Writer, dropped uint64) {
 		log.Error("lines of the session log were dropped, because it is written too slowly", "lines", dropped)
 	})
 	l.queue.Room, l.lines = room, json.NewEncoder(l.queue)
 	return l, nil
 }
+
+// endLastLine removes what a power cut leaves at a log's end: a part of a line, and zero bytes in place of the rest.
+func endLastLine(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size, err := file.Seek(0, io.SeekEnd)
+	var tail []byte
+	for length := int64(4096); err == nil && int64(len(tail)) < min(size, room) && !bytes.Contains(tail, newline); length *= 2 {
+		tail = make([]byte, min(length, size))
+		_, err = file.ReadAt(tail, size-int64(len(tail)))
+	}
+	last := tail[bytes.LastIndex(tail, newline)+1:]
+	if err != nil || len(last) == 0 {
+		return err
+	}
+	start, written := size-int64(len(last)), bytes.TrimRight(last, "\x00")
+	if len(written) == 0 || written[0] == '{' && !json.Valid(written) {
+		return file.Truncate(start)
+	}
+	end := start + int64(len(written))
+	_, err = file.WriteAt(newline, end)
+	return errors.Join(err, file.Truncate(end+1))
+}
+
+var newline = []byte("\n")
 
 // Add queues a session's line.
 func (l *Log) Add(session audience.Session) {
