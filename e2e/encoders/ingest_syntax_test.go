@@ -3,7 +3,9 @@
 package encoders
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +31,15 @@ func TestIngestAddsH264ToAV1WithTenBits(t *testing.T) {
 	wantHeights(t, 180, 180)
 	decode(t, secondIn(t, join(t), "H264"))
 	decode(t, secondIn(t, joinWithAnyCodec(t), "AV1"))
+}
+
+func TestAnOriginWarnsOfAV1WithTenBitsAlone(t *testing.T) {
+	t.Parallel()
+	publish(t, startGateway(t, "--convert-cores", "0", door()).ffmpeg("rtmp", target(t), liveInputs+liveAV1+"-pix_fmt yuv420p10le -c:a aac"))
+	decode(t, secondIn(t, joinWithAnyCodec(t), "AV1"))
+	if !eventually(patience, func() bool { return strings.Contains(fmt.Sprint(senderOf(t).Warnings), "AV1 with 10 bits") }) {
+		t.Errorf("the operator sees %+v", senderOf(t))
+	}
 }
 
 func TestIngestWeavesTheFieldsOfHEVC(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/assemble"
+	"spillway.example/spillway/internal/media/codec/av1"
 	"spillway.example/spillway/internal/origin/keyframe"
 )
 
@@ -173,6 +174,9 @@ func (s *sender) diagnose(now mono.Time, t *upTrack) (warnings []Warning) {
 	}
 	if isH264 && settings.UnusualPixels() != "" {
 		warn(PixelFormat, "is %s, which most browsers and phones cannot decode; send 8-bit 4:2:0 (ffmpeg: -pix_fmt yuv420p)", settings.UnusualPixels())
+	}
+	if recutter, isAV1 := t.recutter.(*av1.Recutter); isAV1 && recutter.Deep() && t.codecs.Len() <= 1 {
+		warn(PixelFormat, "is AV1 with 10 bits, which Chromium cannot play without a hardware decoder; send 8 bits (ffmpeg: -pix_fmt yuv420p), or H.264 beside it")
 	}
 	if s.reading.exactMarkers && s.reading.overrun {
 		warn(WrongMarkers, "has had a marker before the end of a picture, though its URL says markers=exact; remove that from the URL")

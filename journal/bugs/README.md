@@ -579,6 +579,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A renewed token cost the player its grace, or its main picture](renewed-token.md)
 - [A packet lost during a burst of the bitrate was not repaired](repair-refused-at-stated-rate.md)
 - [Requests for repairs swamped the sender's uplink](repair-storm.md)
+- [The Go client can take a repair for a frame of another codec](repair-taken-for-another-codec.md)
 - [A frame that had been given up was repaired 2 s late](repair-two-seconds-late.md)
 - [An edge answered every repeat of a viewer's hello](repeated-hellos-were-amplified.md)
 - [A repeated ICE restart got no credentials](repeated-ice-restart.md)

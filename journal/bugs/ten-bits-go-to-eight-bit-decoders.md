@@ -13,6 +13,6 @@ A gateway converts AV1 with 10 bits to H.264 beside itself, as it does HEVC.
 
 **Cost.** A browser that could decode such AV1 gets the H.264. The gateway's conversion takes cores, and HLS and the recording then have its H.264.
 
-**Limit.** A WHIP sender with only such AV1 is still black in Chromium, and nothing says why. H.265's level is still ignored.
+**Limit.** A WHIP sender with only such AV1 is still black in Chromium. Its origin warns with `pixel-format`, but the page does not say why. H.265's level is still ignored.
 
-**Tests.** `TestTenBitsGoOnlyToThoseWhoDecodeThemOrHaveNothingElse`, `TestWhoIsKnownToDecodeTenBits` and `TestIngestAddsH264ToAV1WithTenBits`.
+**Tests.** `TestTenBitsGoOnlyToThoseWhoDecodeThemOrHaveNothingElse`, `TestWhoIsKnownToDecodeTenBits`, `TestIngestAddsH264ToAV1WithTenBits` and `TestAnOriginWarnsOfAV1WithTenBitsAlone`.

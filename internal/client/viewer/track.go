@@ -112,6 +112,8 @@ func (t *receiveTrack) receivePlain(now mono.Time, header *rtp.Header, payload [
 	}
 	if newest {
 		t.highest = header.SequenceNumber
+	} else if header.PayloadType != t.payloadType && t.inOtherCodec(header) {
+		return
 	}
 	if t.readCSRCs(now, header); len(payload) > 0 && t.outlivesDrain(header) {
 		s.forgetDrain()
@@ -128,11 +130,18 @@ func (t *receiveTrack) receivePlain(now mono.Time, header *rtp.Header, payload [
 
 func (t *receiveTrack) receiveRepair(now mono.Time, header *rtp.Header, payload []byte) {
 	const originalNumber = 2 // bytes
-	if t.assembler != nil {
+	if t.assembler != nil && !t.inOtherCodec(header) {
 		t.readCSRCs(now, header)
 		t.readPlayoutDelay(now, header)
 		t.assembler.PushRTX(now, header, t.condensed(payload, originalNumber))
 	}
+}
+
+// inOtherCodec reports whether a repair or a late packet is from the far side of a change of codec. Its bytes could pass for a frame of this one.
+func (t *receiveTrack) inOtherCodec(header *rtp.Header) bool {
+	return slices.ContainsFunc(t.formats, func(f format) bool {
+		return f.codec != t.codec && (f.payloadType == header.PayloadType || f.rtx == header.PayloadType)
+	})
 }
 
 // readPlayoutDelay passes a packet's playout-delay extension to Config.PlayoutDelay.

@@ -111,6 +111,9 @@ func (r *Recutter) mark(frame *media.Frame, obus []obu) error {
 	return nil
 }
 
+// Deep reports whether the latest keyframe had over 8 bits.
+func (r *Recutter) Deep() bool { return r.sequence.deep }
+
 // Begin does nothing: a keyframe needs nothing that came before it.
 func (*Recutter) Begin(uint32, int) {}
 
