@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"slices"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -19,6 +20,8 @@ type Decoder struct {
 	Smooth [media.CodecLimit]uint32
 	// Shallow has the codecs in which it may decode only 8 bits. Likewise, it gets more only if it has no dearer codec.
 	Shallow media.Codecs
+	// Layers is how many of a publication's lowest layers its token allows, or zero for all.
+	Layers uint8
 }
 
 // chooser is what a cursor knows for the choice of its viewer's ladder.
@@ -43,14 +46,17 @@ func (c *Cursor) Layers() []*Track {
 	return c.publication.ladders.Load().choose(&c.chooser)
 }
 
-// LacksCodec reports whether the sender has video, and only in codecs that the viewer cannot play.
+// LacksCodec reports whether the sender has video, and the viewer can play none of the layers that it may have.
 func (c *Cursor) LacksCodec() bool {
-	return c.publication != nil && c.publication.Codecs() != 0 && c.publication.Codecs()&c.decoder.Codecs == 0
+	if c.publication == nil || c.publication.Codecs() == 0 {
+		return false
+	}
+	return c.publication.Codecs()&c.decoder.Codecs == 0 || c.decoder.Layers > 0 && c.publication.ladders.Load().whole && len(c.Layers()) == 0
 }
 
 // ReviewLadder has the layers of other codecs stand in for those that have stopped. Call it before choosing among Layers.
 func (c *Cursor) ReviewLadder(now mono.Time) {
-	if c.publication == nil || c.publication.Codecs().Len() <= 1 {
+	if c.publication == nil || c.publication.Codecs().Len() <= 1 && c.decoder.Layers == 0 {
 		return
 	}
 	l := c.publication.ladders.Load()
@@ -86,18 +92,26 @@ func (c *Cursor) choosesForGood() bool {
 
 // choose returns a viewer's ladder.
 func (l *ladders) choose(c *chooser) []*Track {
+	permitted := l.permitted(c)
 	if l.merged == nil {
-		return l.all
+		ladder := l.all
+		for len(ladder) > 0 && !permitted.has(ladder[len(ladder)-1]) {
+			ladder = ladder[:len(ladder)-1]
+		}
+		return ladder
 	}
 	codecs := l.codecs & c.decoder.Codecs
+	if permitted != allSlots {
+		codecs &= l.codecsOf(cmp.Or(permitted&^c.stopped&l.slotsOf(codecs), permitted))
+	}
 	if codecs&^c.silent != 0 {
 		codecs &^= c.silent
 	}
 	if !c.decoder.Switches && codecs.Has(c.codec) {
-		return l.merged[l.slotsOf(media.CodecsOf(c.codec))]
+		return l.merged[l.slotsOf(media.CodecsOf(c.codec))&permitted]
 	}
 	if first := l.codecs.First(); !c.decoder.Switches && c.decoder.Portable && codecs.Has(first) {
-		return l.merged[l.slotsOf(media.CodecsOf(first))]
+		return l.merged[l.slotsOf(media.CodecsOf(first))&permitted]
 	}
 	// The dearest codec's layers are always there, so that a layer which stops in every codec moves no other's rank.
 	usable := l.slotsOf(l.dearestOf(codecs))
@@ -106,11 +120,11 @@ func (l *ladders) choose(c *chooser) []*Track {
 			usable |= 1 << layer.slot
 		}
 	}
-	ladder := l.merged[usable]
+	ladder := l.merged[usable&permitted]
 	if c.decoder.Switches || len(ladder) == 0 {
 		return ladder
 	}
-	return l.merged[l.slotsOf(media.CodecsOf(l.codecOf[ladder[len(ladder)-1].slot]))] // the cheapest of those with the largest picture
+	return l.merged[l.slotsOf(media.CodecsOf(l.codecOf[ladder[len(ladder)-1].slot]))&permitted] // the cheapest of those with the largest picture
 }
 
 func (d *Decoder) playsWell(codec media.Codec, layer *Track, deep bool) bool {

@@ -24,7 +24,9 @@ type ladders struct {
 	dearest []*Track
 	codecs  media.Codecs // the sender's, of which some may have no layer here yet
 	codecOf [media.VideoTracks]media.Codec
-	deep    slots // the layers of over 8 bits, if there are several codecs
+	deep    slots                  // the layers of over 8 bits, if there are several codecs
+	within  [media.MaxLayers]slots // the layers up to each of media.Ranks
+	whole   bool                   // every layer that the sender has offered is there
 	// merged has the ladder for every set of usable layers, so that no viewer needs a list of its own. It is nil if there is nothing to choose.
 	merged *[1 << media.VideoTracks][]*Track
 }
@@ -43,6 +45,7 @@ func newLadders(p *Publication, key *media.Frame) *ladders {
 	slices.SortStableFunc(l.all, func(a, b *Track) int {
 		return cmp.Or(cmp.Compare(a.pixels.Load(), b.pixels.Load()), cmp.Compare(a.Rate(), b.Rate()))
 	})
+	l.rank(key)
 	if l.dearest = l.all; l.codecs.Len() <= 1 && len(l.all) <= media.MaxLayers {
 		return l
 	}

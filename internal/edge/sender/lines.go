@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -46,13 +45,8 @@ func (tx *Sender) SetTerms(terms signal.Terms) {
 		tx.lines.terms.Store(new(terms))
 	}
 	for i := range tx.streams {
-		tx.streams[i].barred = barredBy(terms)
+		tx.streams[i].frames.Limit(terms.Layers)
 	}
-}
-
-// barredBy returns how many of the media.MaxLayers are above those that some terms allow.
-func barredBy(terms signal.Terms) uint8 {
-	return uint8(media.MaxLayers - cmp.Or(terms.Layers, media.MaxLayers))
 }
 
 // like returns which of the offer's lines of one kind a line is made from, if it has that one.
@@ -73,13 +67,14 @@ func (tx *Sender) addLine(came mono.Time, wanted signal.Subscription, offered *o
 		line, after = offered.Video[video], wanted.After
 	}
 	tx.streams = append(tx.streams, stream{
-		id: id, wanted: wanted.Layer, barred: barredBy(tx.Terms()), height: wanted.Height, muted: wanted.Muted, rank: -1, listening: video >= len(offered.Video), resent: new(repair.Resent),
+		id: id, wanted: wanted.Layer, height: wanted.Height, muted: wanted.Muted, rank: -1, listening: video >= len(offered.Video), resent: new(repair.Resent),
 		frames: cache.NewCursor(came, &tx.shared.Source.Store, id, after), video: egress.NewVideoTrack(line),
 	})
 	s := &tx.streams[i]
 	decoder := DecoderOf(offered, video)
 	decoder.Portable = !decoder.Switches && tx.shared.OlderNodes != nil && tx.shared.OlderNodes()
 	s.frames.SetDecoder(decoder)
+	s.frames.Limit(tx.Terms().Layers)
 	s.frames.Recall(wanted.Seen, wanted.Heard)
 	if s.suspend(wanted.Paused, false); audio < len(offered.Audio) {
 		s.sound = &sound{frames: cache.NewAudioCursor(&s.frames), track: egress.NewAudioTrack(offered.Audio[audio], tx.browser || offered.Firefox)}
@@ -216,9 +211,9 @@ func (s *stream) quiesce(now mono.Time) bool {
 	return true
 }
 
-// top returns the rank of the highest of the layers that the viewer wants: no more than it has named or its token allows, nor than it takes to fill its height.
+// top returns the rank of the highest of the layers that the viewer wants: no more than it has named, nor than it takes to fill its height.
 func (s *stream) top(layers []*cache.Track) int {
-	top := min(s.wanted, media.MaxLayers-1-int(s.barred), len(layers)-1)
+	top := min(s.wanted, len(layers)-1)
 	if enough := slices.IndexFunc(layers, func(layer *cache.Track) bool { return layer.Height() >= s.height }); s.height > 0 && enough >= 0 {
 		return min(top, enough)
 	}

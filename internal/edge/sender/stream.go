@@ -16,7 +16,6 @@ type stream struct {
 	wanted      int           // the highest layer
 	height      int           // as in signal.Subscription
 	rank        int           // of the layer being sent, as counted in the statistics; -1 if none
-	barred      uint8         // how many of the highest layers that there can be its token does not allow
 	place       uint8         // in the statistics: 1 on the best layer, 2 on the next, or 0 for none
 	served      mono.Time     // when a frame last left whole; zero until the first has
 	probeAt     mono.Time     // when to see whether its last packet has arrived

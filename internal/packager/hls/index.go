@@ -65,20 +65,6 @@ func PreferAudio(offers []Offer, codec string) []Offer {
 	return slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return !o.Rendition.IsVideo() && !wanted(o) })
 }
 
-// Lowest leaves out the video above so many layers, or none for zero. It ranks them by their size, since their numbers are in the sender's order.
-func Lowest(offers []Offer, layers int) []Offer {
-	if layers == 0 {
-		return offers
-	}
-	video := slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool { return !o.Rendition.IsVideo() })
-	slices.SortStableFunc(video, func(a, b Offer) int {
-		return cmp.Or(cmp.Compare(a.Init.Width*a.Init.Height, b.Init.Width*b.Init.Height), cmp.Compare(a.Bitrate.Mean(), b.Bitrate.Mean()))
-	})
-	return slices.DeleteFunc(slices.Clone(offers), func(o Offer) bool {
-		return slices.IndexFunc(video, func(v Offer) bool { return v.Rendition == o.Rendition }) >= layers
-	})
-}
-
 // Index writes a multivariant playlist. Each video layer is offered once with each audio codec, and a player picks a codec that it has.
 // The function gives the address of each rendition's playlist.
 func Index(offers []Offer, address func(Offer) string) []byte {
