@@ -15,6 +15,7 @@ Found by: `scale/breadth` with 400,000 viewers on 46529776, traced by a model te
 
 **Options.** Slowing every retry would have been simpler. But a refusal that comes at once shows that its door has time, and viewers of a fleet whose edges or origins were all down must resume within 5 s of their return. So only slow failures count, which limits itself: a crowd that saturates a door makes its own answers late.
 A first form began after 5 s, and left fewer offers in an outage of 20 s than `TestSilentDoorsAreSoonAskedLessOften` requires.
+A second form counted every slow refusal. Viewers who waited for a start beside a silent zone are told `unavailable` slowly, and missed that start in 5 of 8 seeds of `side-dies`. So only silence and a late `busy` count, and any other reason ends the back-off.
 Senders keep their pace, since an audience waits for each. So this does nothing for [a crowd of senders](senders-crowd-stalls-origins.md).
 
 We first spared the tree in small zones too. Their viewers then had no other door at home, and those of `home-after-a-lost-zone` made three offers where two are allowed, in 10 of 16 seeds. So a zone with edges but under four such doors still lists its own relays and origins, to its own viewers only.

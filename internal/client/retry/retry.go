@@ -34,7 +34,7 @@ const (
 	// A crowd that asked more often would keep busy doors busy.
 	promptOffers           = 6
 	offerEvery, quickEvery = 2500 * time.Millisecond, time.Second
-	// Late answers, and sessions that never connect, are how a saturated fleet fails. Once they have gone on for backOffAfter,
+	// Silence, a late `busy`, and sessions that never connect are how a saturated fleet fails. Once they have gone on for backOffAfter,
 	// each costs a viewer more: up to half of the time since then. So the crowd's offers soon cost less than its video would.
 	// No failure holds the next offer back for longer than mostBackOff.
 	backOffAfter, mostBackOff = 8 * time.Second, 10 * time.Second
@@ -207,13 +207,14 @@ func (p *Policy) Failed(now mono.Time, offer Offer, reason signal.Reason, retryA
 	s := offer.search
 	switch {
 	case reason == signal.Queued: // the door has paced the crowd, so the offer counts for nothing
-		p.spent, p.late, s.failures = p.spent.Add(-offerEvery), 0, 0
+		p.spent, s.failures = p.spent.Add(-offerEvery), 0
 	case now.Sub(offer.At) < HedgeAfter:
 		p.spent = p.spent.Add(quickEvery - offerEvery)
-	case reason == signal.NotLive: // a distant viewer must not miss the start
-		p.late = 0
-	case p.Wants(offer):
+	case p.Wants(offer) && (reason == "" || reason == signal.Busy):
 		p.backOff(now)
+	}
+	if reason != "" && reason != signal.Busy { // that door sets the pace itself, and its viewer must not miss a start or a heal
+		p.late = 0
 	}
 	if s.failures++; reason != "" {
 		s.hasTurn = reason == signal.Queued

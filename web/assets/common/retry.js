@@ -153,13 +153,13 @@ export class Policy {
    */
   failed(now, { door, at, search }, { reason, retryAfterMs, limit, waitMs }, doors) {
     const turn = reason === 'queued' || !!waitMs;
+    const short = !turn && !limit && (reason === 'unreachable' || reason === 'busy');
     if (turn) { // the door has paced the crowd, so the offer counts for nothing
       this.#spent -= OFFER_EVERY_MS;
-      this.#lateSince = Infinity;
       search.failures = 0;
     } else if (now - at < HEDGE_MS) this.#spent += QUICK_EVERY_MS - OFFER_EVERY_MS;
-    else if (reason === 'not-live') this.#lateSince = Infinity;
-    else if (search === this.#search) this.#backOff(now);
+    else if (short && search === this.#search) this.#backOff(now);
+    if (!short) this.#lateSince = Infinity;
     search.failures++;
     if (reason === 'unfed') search.unfed++;
     if (door === this.#home) search.homeUnsure = reason === 'unavailable';
