@@ -16,6 +16,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Frames that a viewer can do without](disposable-frames.md)
 - [Filling a stated link](filling-a-stated-link.md)
 - [One order for every shortage](meeting-a-shortage.md)
+- [The collapse with 400,000 viewers](the-collapse-at-400000.md)
 - [Several codecs in one stream](several-codecs.md)
 - [AV1](av1.md)
 - [H.265](h265.md)
