@@ -52,3 +52,5 @@ And 0.7.1 speaks only `copy-messages`, so that call had to stay, and a second wa
 `TestEveryKeyframeAtWhichViewersMayEnterHasTheOwedMessages` asks for one more keyframe than it did, and has two more cases. In `timed` it no longer saw how the origin passes on the election's orders, so `TestTheElectionsOrdersDecideWhichKeyframesHaveTheOwedMessages` now does.
 On real processes, viewers lost none of the confirmed messages through takeovers in a row with simulcast, pauses, cuts, emptied origins and `kill -9` of every node. One run lost 11 of 484, where an origin of 0.7.1 took over by its own rule; the same run without old nodes lost none.
 The wait for the disk [was too short](bugs/post-confirmed-before-a-slow-disk.md).
+
+Since 0.8.1 every keyframe repeats what is owed, with or without a break, because [an origin sees no failover](bugs/failover-loses-timed-messages.md).

@@ -153,7 +153,7 @@ func (p *Publication) pollLater(sending election.Sending) election.Orders {
 		given.Wanted = 0 // a keyframe may have met that want
 	}
 	if mono.Now().Sub(p.latest.at) >= maxOrdersAge {
-		given.MayAsk, given.Wanted, given.Settled = false, 0, 0
+		given.MayAsk, given.Wanted = false, 0
 	}
 	return given
 }

@@ -40,23 +40,22 @@ func (c *carrier) join(stream *timed.Stream, latest timed.Message) {
 	c.carried.Store(c.writer.Carried())
 }
 
-// write puts messages into a frame. Even a sender on air can have a keyframe that may begin a publication:
-// it holds its frames back for a rival, and begins anew if that one wins and then goes.
-func (c *carrier) write(now mono.Time, frame *media.Frame, orders *election.Orders) {
+// write puts messages into a frame.
+func (c *carrier) write(now mono.Time, frame *media.Frame) {
 	if carrier := codec.CarrierOf(frame.Codec); carrier != nil {
-		c.writer.Write(now, frame, carrier, c.stream.Log(), orders.Settled&(1<<frame.Track) == 0)
+		c.writer.Write(now, frame, carrier, c.stream.Log())
 	}
 	c.carried.Store(c.writer.Carried())
 }
 
 // follow notes how far the frames have got.
-func (c *carrier) follow(now mono.Time, orders *election.Orders) {
+func (c *carrier) follow(orders *election.Orders) {
 	onAir := orders.State == signal.OnAir
 	if !onAir {
 		c.writer.Trail = orders.Trail
 	}
 	c.sent.Store(c.writer.Sent(orders.Taken))
-	if serial := c.writer.Delivered(now, onAir, orders.Taken); serial != 0 {
+	if serial := c.writer.Delivered(onAir, orders.Taken); serial != 0 {
 		c.stream.NoteDelivered(serial)
 	}
 }

@@ -23,10 +23,10 @@ func TestTheElectionsOrdersDecideWhichKeyframesHaveTheOwedMessages(t *testing.T)
 		var got []int
 		for second := range want {
 			frame := &media.Frame{Codec: media.H264, Key: true, Position: media.Position(second) * media.Second}
-			c.follow(now, &orders)
-			c.write(now, frame, &orders)
+			c.follow(&orders)
+			c.write(now, frame)
 			got = append(got, len(frame.Payloads))
-			now, orders = now.Add(time.Second), election.Orders{State: signal.OnAir, Settled: 1}
+			now, orders = now.Add(time.Second), election.Orders{State: signal.OnAir, Taken: frame.Position}
 		}
 		if !slices.Equal(got, want) {
 			t.Errorf("with a trail of %v, the keyframes have %v messages, not %v", trail, got, want)

@@ -280,6 +280,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`export` passes a damaged initialisation section](export-passes-a-damaged-init.md)
 - [An export passes a damaged segment](export-passes-a-damaged-segment.md)
 - [An export takes damage for a live copy](export-passes-over-damage.md)
+- [A viewer who failed over lost the gap's timed messages](failover-loses-timed-messages.md)
 - [After an outage, a player whose token has expired says `unauthorized` for good](fallback-looks-without-its-ticket.md)
 - [A session that migrates in a split also gets a line that says `edge-failed`](false-edge-failed-line.md)
 - [A door said `full` without knowing it of the fleet](false-full.md)

@@ -12,6 +12,6 @@ Found by: a model tester of new fixes
 
 **Fix.** A post's number is the time at which its door had it. The origin refuses one that lies further behind its latest message than the old door waits for an answer. Refusing every lower number would also refuse posts that merely overlap.
 
-**Limit.** That relies on the doors' clocks. One that is ahead can still make its late post the latest.
+**Limit.** That relies on the doors' clocks. One that is ahead can still make its late post the latest. No supported release has such a door now, and an origin refuses its call.
 
 **Test.** `TestALatePostFromADoorOfThePreviousReleaseIsNotTheLatest`.

@@ -32,7 +32,6 @@ type Orders struct {
 	State       signal.SenderState
 	Outranks    bool           // it stands by, but will take over from the sender on air
 	Wanted      uint8          // bit 1<<layer is set for each layer whose keyframe is wanted
-	Settled     uint8          // likewise for each layer whose next keyframe will follow its last frame on air, and so cannot begin a publication
 	MayAsk      bool           // it is on air or about to be, so its keyframes are worth asking for
 	Shared      bool           // another connection may have its encoder, so each request needs a permit
 	Trail       time.Duration  // what a takeover by the sender would skip now; zero while it is on air
@@ -131,9 +130,7 @@ func (s *Sender) Poll(now mono.Time, wall time.Time, sending Sending) Orders {
 	orders := Orders{State: signal.Starting, Shared: s.sharesEncoder(now), Silent: s.origin.around.Unheard()}
 	if s.Airing() {
 		orders.State, orders.MayAsk, orders.Wanted = signal.OnAir, now >= s.airing.askFrom, s.Wanted(now)|uint8(keyframe.All&^s.airing.opened)
-		if orders.Taken = s.airing.taken; s.state == onAir && now >= s.airing.delayUntil && len(s.held) == 0 {
-			orders.Settled = uint8(s.airing.opened)
-		}
+		orders.Taken = s.airing.taken
 		return orders
 	}
 	if s.campaign.askingSince != 0 && s.isNamed(now) && len(s.held) == 0 && s.nextKeyframeFollows(now) {

@@ -23,7 +23,7 @@ func TestTimedMessagesReachViewersAndChangeNoPictureInAnyCodec(t *testing.T) {
 			frame, text := testkit.Must(recutter.Recut(format.Pack(picture, media.MaxPayload))), strings.Repeat("x", timed.MaxTextBytes-20*i)
 			sent := bytes.Join(carrier.Coded(frame.Payloads), nil)
 			log, frame.Position = log.With(timed.Entry{Message: timed.Message{Serial: uint64(i + 1), Text: text, Key: uint64(i)}}), media.Position(i)*media.Second/30
-			writer.Write(0, frame, carrier, log, false)
+			writer.Write(0, frame, carrier, log)
 			pictures = append(pictures, testkit.Must(format.Unpack(nil, frame.Payloads)))
 			if got := reader.Read(carrier.SEI(pictures[i])); !slices.Equal(got, []string{text}) || frame.Disposable {
 				t.Fatalf("frame %d of %s has %d messages", i, clip.Name, len(got))

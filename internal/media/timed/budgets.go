@@ -31,12 +31,12 @@ const (
 
 const (
 	// treeDelay is how far the slowest edge may be behind the first child that has taken a frame, repairs included.
+	// It also covers the time from an edge's death until its viewers are at another.
 	treeDelay = 5 * time.Second
 	// keyframeWait is the longest that a viewer waits for a keyframe of a sender that takes requests.
 	keyframeWait = 12 * time.Second
-	// Viewers may skip to a keyframe after a frame that is later than the last by stallAfter, or follows a pause of pauseAfter.
-	// A still screen sends a frame a second.
-	stallAfter, pauseAfter = 250 * time.Millisecond, 1500 * time.Millisecond
+	// pauseAfter is the longest gap between frames that is no pause. A still screen sends a frame a second.
+	pauseAfter = 1500 * time.Millisecond
 	// layerStopped is how far a layer may trail the others before no viewer is taken to be on it.
 	layerStopped = 3 * media.Second
 )

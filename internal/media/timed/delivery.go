@@ -1,66 +1,70 @@
 package timed
 
 import (
+	"cmp"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
 )
 
-// A message is owed until frames on air have brought it to every viewer who stayed, however long that takes.
-// While frames flow without a break, one frame of each layer does that. After a break, viewers go on at some keyframe,
-// so each keyframe that they may go on at repeats all that is owed.
+// A viewer may lose any frame without the origin knowing, as when its edge dies, and then goes on at a keyframe.
+// So a message is owed, and every keyframe repeats it, until all who lost its frame have gone on, however long that takes.
 
-// flow follows the breaks in one layer's frames.
-type flow struct {
+// airTime is a clock that runs only while a sender's frames flow. No viewer can go on in a pause.
+type airTime struct {
+	elapsed time.Duration
 	frameAt mono.Time
-	brokeAt mono.Time // zero once all viewers have gone on after the last break
-	wholeAt mono.Time // of the latest frame after which a viewer lacks nothing that the layer has had
 }
 
-// note takes a frame that lies a step after the last, and reports whether it is a keyframe at which viewers may go on.
-// They may skip frames for a span after a break, and then wait for a keyframe.
-func (f *flow) note(now mono.Time, frame *media.Frame, step, span time.Duration, mayBegin bool) (repeats bool) {
-	gap := now.Sub(f.frameAt)
-	if frame.Key && mayBegin || f.frameAt != 0 && (gap > pauseAfter || gap-step > stallAfter) {
-		f.brokeAt = now
+func (a *airTime) noteFrame(now mono.Time) time.Duration {
+	if a.frameAt != 0 {
+		a.elapsed += min(now.Sub(a.frameAt), pauseAfter)
 	}
-	if f.frameAt, repeats = now, frame.Key && f.brokeAt != 0; repeats || f.brokeAt == 0 {
-		f.wholeAt = now
+	a.frameAt = now
+	return a.elapsed
+}
+
+// noteFrame takes the layer's next frame, and its airTime.
+func (l *layer) noteFrame(at time.Duration, frame *media.Frame) {
+	if frame.Key {
+		l.servedAt = at
+	} else if !frame.Deaf { // a viewer that was waiting would have had a keyframe
+		l.servedAt = max(l.servedAt, at-keyframeWait)
 	}
-	if since := now.Sub(f.brokeAt); frame.Key && since > span || !frame.Deaf && since > span+keyframeWait {
-		f.brokeAt = 0
-	}
-	return repeats
 }
 
 // checkpoint is a message on its way to counting as delivered, with all before it.
 type checkpoint struct {
 	serial uint64
-	at     mono.Time      // every layer had had it by then, and the sender was on air
+	at     time.Duration  // every layer had had it by this airTime, and the sender was on air
 	by     media.Position // it is delivered once the frames up to this one have left; zero until they are written
 }
 
-// span is for how long after a frame was written viewers may yet lose it, or skip it.
+// span is how long after a frame was written a viewer that has lost it, or skips it, is ready to go on.
 func (w *Writer) span() time.Duration { return treeDelay + w.Trail }
 
 // Delivered returns a serial number once viewers have had the messages up to it, and otherwise zero.
 // Taken is how far the frames have left the origin. Call it often, also while the sender is off the air.
-func (w *Writer) Delivered(now mono.Time, onAir bool, taken media.Position) (serial uint64) {
-	switch c := &w.checkpoint; {
-	case !onAir:
-		*c = checkpoint{}
-	case c.serial == 0:
-		*c = checkpoint{serial: w.Carried(), at: now}
-	case c.by == 0:
-		for _, l := range w.layers {
-			if w.runs(l) && l.wholeAt.Sub(c.at) < w.span() {
-				return 0
-			}
+func (w *Writer) Delivered(onAir bool, taken media.Position) (serial uint64) {
+	if !onAir {
+		w.checkpoints, w.checked = nil, 0
+		return 0
+	}
+	if carried := w.Carried(); carried > w.checked && len(w.checkpoints) < maxKept {
+		w.checkpoints, w.checked = append(w.checkpoints, checkpoint{serial: carried, at: w.air.elapsed}), carried
+	}
+	servedAt := w.air.elapsed
+	for _, l := range w.layers {
+		if w.runs(l) {
+			servedAt = min(servedAt, l.servedAt)
 		}
-		c.by = w.newest
-	case taken >= c.by:
-		serial, *c = c.serial, checkpoint{}
+	}
+	for i := 0; i < len(w.checkpoints) && servedAt-w.checkpoints[i].at > w.span(); i++ {
+		w.checkpoints[i].by = cmp.Or(w.checkpoints[i].by, w.newest)
+	}
+	for len(w.checkpoints) > 0 && w.checkpoints[0].by != 0 && taken >= w.checkpoints[0].by {
+		serial, w.checkpoints = w.checkpoints[0].serial, w.checkpoints[1:]
 	}
 	return serial
 }

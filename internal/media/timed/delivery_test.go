@@ -1,6 +1,7 @@
 package timed
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -26,15 +27,15 @@ func newAiring(messages uint64) *airing {
 }
 
 // group writes a keyframe and so many seconds of frames, and returns how many messages the keyframe has.
-func (a *airing) group(seconds int, onAir, mayBegin bool) (messages int) {
+func (a *airing) group(seconds int, onAir bool) (messages int) {
 	for i := range seconds {
 		a.now, a.position = a.now.Add(time.Second), a.position+media.Second
 		frame := &media.Frame{Codec: media.H264, Key: i == 0, Deaf: true, Position: a.position}
-		if a.Write(a.now, frame, asSEI{}, a.stream.Log(), mayBegin); frame.Key {
+		if a.Write(a.now, frame, asSEI{}, a.stream.Log()); frame.Key {
 			messages = len(frame.Payloads)
 		}
 		for range 3 {
-			a.stream.NoteDelivered(a.Delivered(a.now, onAir, a.position))
+			a.stream.NoteDelivered(a.Delivered(onAir, a.position))
 		}
 	}
 	return messages
@@ -48,10 +49,10 @@ func TestEveryKeyframeAtWhichViewersMayEnterHasTheOwedMessages(t *testing.T) {
 	}{{2, 0, []int{3, 3, 3, 3, 1}}, {2, 4 * time.Second, []int{3, 3, 3, 3, 3, 3, 1}}, {60, 0, []int{3, 3, 1}}} {
 		a := newAiring(3)
 		a.Trail = c.trail
-		a.group(600, false, true)
+		a.group(600, false)
 		var got []int
-		for i := range c.want {
-			got = append(got, a.group(c.group, true, i == 0))
+		for range c.want {
+			got = append(got, a.group(c.group, true))
 		}
 		if !slices.Equal(got, c.want) || len(a.stream.Log().Owed()) > 1 {
 			t.Errorf("with groups of %d s and a trail of %v, the keyframes have %v messages, and %d stay owed", c.group, c.trail, got, len(a.stream.Log().Owed()))
@@ -59,17 +60,54 @@ func TestEveryKeyframeAtWhichViewersMayEnterHasTheOwedMessages(t *testing.T) {
 	}
 }
 
+// The viewer loses all frames from some moment, and goes on at the first keyframe after a gap. A sender that is not deaf makes one when it is asked.
+func TestAViewerThatLosesFramesGetsEveryMessageAndKeyframesRepeatNoOlderOne(t *testing.T) {
+	const tick = 100 * time.Millisecond
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		group, every, lost, gap := 1+random.IntN(300), 1+random.IntN(20), 400+random.IntN(300), random.IntN(int(treeDelay/tick))
+		deaf, asked, pause := random.IntN(2) == 0, lost+gap+random.IntN(int(keyframeWait/tick)), time.Duration(random.IntN(2))*time.Minute
+		a, reader, posted, shown, waits := newAiring(0), Reader{}, uint64(0), 0, false
+		for i := range 1500 {
+			if a.now, a.position = a.now.Add(tick), a.position+media.Second/10; i == lost+gap/2 {
+				a.now = a.now.Add(pause)
+			}
+			if i%every == 0 && i < 1000 {
+				posted++
+				a.stream.Add(Entry{Message: Message{Serial: posted}})
+			}
+			frame := &media.Frame{Codec: media.H264, Key: i%group == 0 || !deaf && i == asked, Deaf: deaf, Position: a.position}
+			a.Write(a.now, frame, asSEI{}, a.stream.Log())
+			a.stream.NoteDelivered(a.Delivered(true, a.position))
+			if needed := 1 + (group+int((treeDelay+pauseAfter)/tick))/every; len(frame.Payloads) > needed || i > 1400 && len(frame.Payloads) > 1 {
+				t.Fatalf("seed %d: frame %d has %d messages", seed, i, len(frame.Payloads))
+			}
+			// The pause is a part of the gap, as far as viewers can use it.
+			if waits = i == lost || waits && (i < lost+gap-int(min(pause, pauseAfter)/tick) || !frame.Key); !waits {
+				shown += len(reader.Read(func(yield func(int, []byte) bool) {
+					for _, unit := range frame.Payloads {
+						yield(SEIType, unit[3:len(unit)-1])
+					}
+				}))
+			}
+		}
+		if shown != int(posted) {
+			t.Errorf("seed %d: %d of %d messages were shown", seed, shown, posted)
+		}
+	}
+}
+
 func TestAKeyframeAfterAStallRepeatsWhatTheLateFramesCarried(t *testing.T) {
-	for stall, want := range map[time.Duration]int{0: 1, 400 * time.Millisecond: 3, time.Minute: 3} {
+	for _, stall := range []time.Duration{0, 400 * time.Millisecond, time.Minute} {
 		a := newAiring(1)
-		a.group(20, true, true)
-		a.group(20, true, false)
+		a.group(20, true)
+		a.group(20, true)
 		for serial := range uint64(3) {
 			a.stream.Add(Entry{Message: Message{Serial: serial + 2}})
 		}
 		a.now = a.now.Add(stall)
-		a.group(2, true, false)
-		if got := a.group(2, true, false); got != want {
+		a.group(2, true)
+		if got := a.group(2, true); got != 3 {
 			t.Errorf("after a stall of %v, the second keyframe has %d messages", stall, got)
 		}
 	}
@@ -79,13 +117,13 @@ func TestMessagesStayOwedWhileTheirFramesAreHeldBack(t *testing.T) {
 	a := newAiring(MaxUnsent)
 	for range 100 {
 		a.now, a.position = a.now.Add(time.Second), a.position+media.Second
-		a.Write(a.now, &media.Frame{Codec: media.H264, Key: true, Position: a.position}, asSEI{}, a.stream.Log(), false)
-		a.stream.NoteDelivered(a.Delivered(a.now, true, 0))
+		a.Write(a.now, &media.Frame{Codec: media.H264, Key: true, Position: a.position}, asSEI{}, a.stream.Log())
+		a.stream.NoteDelivered(a.Delivered(true, 0))
 	}
 	if owed := len(a.stream.Log().Owed()); owed != MaxUnsent {
 		t.Errorf("%d messages are owed", owed)
 	}
-	if a.group(2, true, false); len(a.stream.Log()) != KeysKept {
+	if a.group(2, true); len(a.stream.Log()) != KeysKept {
 		t.Errorf("%d delivered messages are kept", len(a.stream.Log()))
 	}
 }

@@ -1,7 +1,7 @@
 // Package timed carries a back end's messages, such as a score, inside video frames, so that viewers get each with a picture.
 //
 // A message is unregistered user data, in SEI or in AV1's metadata: our UUID, a serial number in 16 hex digits, and the text.
-// Origins put it in the next frame of each layer, and the latest in every keyframe. A client shows a message only if its
+// Origins put it in the next frame of each layer, and the recent ones in every keyframe. A client shows a message only if its
 // serial number is above all that it has shown of the stream. So whoever joins, skips or moves has the latest, and has it once.
 // A second unit has the key of a message that was posted with one, so that a client also knows a repeat that got a new number.
 package timed

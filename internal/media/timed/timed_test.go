@@ -25,7 +25,7 @@ func writeAt(w *timed.Writer, layer media.TrackID, at media.Position, key bool, 
 		log = log.With(timed.Entry{Message: message})
 	}
 	frame := &media.Frame{Codec: media.H264, Track: layer, Position: at, Key: key, Payloads: [][]byte{slice}}
-	w.Write(0, frame, h264.Format{}, log, false)
+	w.Write(0, frame, h264.Format{}, log)
 	for kind, payload := range h264.SEI(testkit.Must(h264.Format{}.Unpack(nil, frame.Payloads))) {
 		if message, ok := timed.Parse(kind, payload); ok {
 			found = append(found, message)
@@ -34,15 +34,15 @@ func writeAt(w *timed.Writer, layer media.TrackID, at media.Position, key bool, 
 	return found
 }
 
-func TestEachLayerCarriesEachMessageOnceAndTheLatestInItsKeyframes(t *testing.T) {
+func TestEachLayerCarriesEachMessageOnceAndThoseThatAreOwedInItsKeyframes(t *testing.T) {
 	a, b, c, d := timed.Message{Serial: 1, Text: "a"}, timed.Message{Serial: 2, Text: "b"}, timed.Message{Serial: 3, Text: "c"}, timed.Message{Serial: 4, Text: ""}
 	w := timed.NewWriter(b)
 	for i, step := range []struct{ got, want []timed.Message }{
-		{write(&w, 0, true, a, b), []timed.Message{b}},
+		{write(&w, 0, true, a, b), []timed.Message{a, b}},
 		{write(&w, 0, false, a, b), nil},
 		{write(&w, 0, false, a, b, c, d), []timed.Message{c, d}},
-		{write(&w, 1, true, a, b, c, d), []timed.Message{c, d}},
-		{write(&w, 0, true, a, b, c, d), []timed.Message{d}},
+		{write(&w, 1, true, a, b, c, d), []timed.Message{a, b, c, d}},
+		{write(&w, 0, true, a, b, c, d), []timed.Message{a, b, c, d}},
 	} {
 		if !slices.Equal(step.got, step.want) {
 			t.Errorf("frame %d has %v", i, step.got)
@@ -55,7 +55,7 @@ func TestAFrameWithAMessageIsNotDisposable(t *testing.T) {
 	log := timed.Log{}.With(timed.Entry{Message: timed.Message{Serial: 1, Text: "goal"}})
 	for i, want := range []bool{false, true} {
 		frame := &media.Frame{Codec: media.H264, Position: media.Position(i + 1), Disposable: true, Payloads: [][]byte{slice}}
-		if w.Write(0, frame, h264.Format{}, log, false); frame.Disposable != want {
+		if w.Write(0, frame, h264.Format{}, log); frame.Disposable != want {
 			t.Errorf("a frame with %d messages has the mark %v", len(frame.Payloads)-1, frame.Disposable)
 		}
 	}

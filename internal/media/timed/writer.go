@@ -1,7 +1,6 @@
 package timed
 
 import (
-	"maps"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -18,22 +17,23 @@ type Writer struct {
 	// Trail is how much of the video a takeover by the sender may skip.
 	Trail time.Duration
 
-	layers    [media.VideoTracks]layer
-	newest    media.Position            // of any layer
-	carriedAt map[uint64]media.Position // by serial number: the last picture in which a layer had a message for the first time
+	layers [media.VideoTracks]layer
+	newest media.Position // of any layer
+	air    airTime
 
 	sent    uint64         // as Sent last returned it
 	sending uint64         // what it will return
 	sentBy  media.Position // once the frames up to this one have left
 
-	checkpoint checkpoint
+	checkpoints []checkpoint // oldest first
+	checked     uint64       // the serial number of the last that was made
 }
 
 type layer struct {
 	written  uint64 // the latest serial number
 	position media.Position
 	begun    bool
-	flow
+	servedAt time.Duration // every viewer that was ready to go on at this airTime has had a keyframe
 }
 
 func (w *Writer) runs(l layer) bool { return l.begun && w.newest-l.position <= layerStopped }
@@ -69,19 +69,14 @@ func (w *Writer) Sent(taken media.Position) uint64 {
 }
 
 // Write adds to a frame that nobody else has yet the messages that its layer has not had. Those that do not fit wait for the next.
-// A keyframe also repeats the latest, all that a viewer who changes layers there may lack, and after a break all that are owed.
-// MayBegin says that a keyframe may be the first of a publication.
-func (w *Writer) Write(now mono.Time, frame *media.Frame, carrier Carrier, log Log, mayBegin bool) {
+// A keyframe also repeats all that are owed, and the latest in any case.
+func (w *Writer) Write(now mono.Time, frame *media.Frame, carrier Carrier, log Log) {
 	l := &w.layers[frame.Track]
-	repeats := l.note(now, frame, (frame.Position - l.position).Duration(), w.span(), mayBegin)
+	l.noteFrame(w.air.noteFrame(now), frame)
 	l.position, l.begun, w.newest = frame.Position, true, max(w.newest, frame.Position)
 	due, room := log.After(l.written).Owed(), max(media.MaxFramePayloads-len(frame.Payloads), 0)
 	if frame.Key {
-		count := max(1, w.lacking(frame, log.Owed()))
-		if repeats {
-			count = len(log.Owed())
-		}
-		due = log.last(max(min(count, room/unitsPerMessage), len(due)))
+		due = log.last(max(min(len(log.Owed()), room/unitsPerMessage), len(due)))
 	}
 	var units [][]byte
 	for _, entry := range due {
@@ -89,32 +84,10 @@ func (w *Writer) Write(now mono.Time, frame *media.Frame, carrier Carrier, log L
 		if len(units)+len(more) > room {
 			break
 		}
-		if units = append(units, more...); entry.Serial > l.written {
-			l.written = entry.Serial
-			w.noteCarried(entry.Serial, frame.Position+frame.Slip+frame.Skew, log)
-		}
+		units, l.written = append(units, more...), max(l.written, entry.Serial)
 	}
 	if len(units) > 0 {
 		frame.Keep()
 		carrier.AddUserData(frame, units)
 	}
-}
-
-// lacking returns how many of the last messages some layer has not had in a picture before this one.
-func (w *Writer) lacking(frame *media.Frame, log Log) int {
-	carried := w.Carried()
-	for i, entry := range log {
-		if at, known := w.carriedAt[entry.Serial]; entry.Serial > carried || known && at >= frame.Position-frame.Skew {
-			return len(log) - i
-		}
-	}
-	return 0
-}
-
-func (w *Writer) noteCarried(serial uint64, at media.Position, log Log) {
-	if w.carriedAt == nil {
-		w.carriedAt = map[uint64]media.Position{}
-	}
-	maps.DeleteFunc(w.carriedAt, func(serial uint64, _ media.Position) bool { return serial < log[0].Serial })
-	w.carriedAt[serial] = max(w.carriedAt[serial], at)
 }

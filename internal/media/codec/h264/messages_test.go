@@ -10,7 +10,7 @@ import (
 
 func TestASendersCopiesOfTimedMessagesAreLeftOut(t *testing.T) {
 	recorded := &media.Frame{Codec: media.H264}
-	new(timed.Writer).Write(0, recorded, Format{}, timed.Log{{Message: timed.Message{Serial: 7, Text: "2 : 1", Key: 3}}}, false)
+	new(timed.Writer).Write(0, recorded, Format{}, timed.Log{{Message: timed.Message{Serial: 7, Text: "2 : 1", Key: 3}}})
 	message := recorded.Payloads[0]
 	otherData := slices.Clone(message)
 	otherData[3]++ // the UUID's first byte
