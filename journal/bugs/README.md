@@ -118,6 +118,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A storm of keyframe requests freezes whole edges](a-keyframe-request-counts-as-a-freeze.md)
+- [A loss that all viewers share lowers hundreds of them for 20 s](a-shared-loss-lowers-groups.md)
+- [Busy edges are emptied onto other busy edges](busy-edges-empty-onto-each-other.md)
+- [Two stuttering edges are both emptied, where only one may be](two-stuttering-edges-both-leave.md)
 - [A sender's break counts as recorded time](a-break-counts-as-recorded.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)

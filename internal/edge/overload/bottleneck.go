@@ -162,7 +162,7 @@ func (b *bottleneck) measure(now mono.Time, m measurement) bool {
 // delivered returns the rate of a measurement, by the reports that have come so far.
 func (b *bottleneck) delivered(m measurement) float64 {
 	c := b.sum(m.first.slot(), m.last.slot())
-	rate := c.passed(m.took(), max(c.loss()-b.links.loss, 0))
+	rate := c.passed(m.took(), max(c.loss()-b.links.usual(), 0))
 	if c.loss() > heavyLoss && b.limited() {
 		return min(rate, b.rate())
 	}
@@ -196,7 +196,7 @@ func (b *bottleneck) endTrial(now mono.Time) {
 		return
 	}
 	c := b.sum(t.from, b.acked)
-	if ended := c.reports > 0 && c.loss() < (t.loss+b.links.loss)/2; ended || c.loss() > heavyLoss || t.undone.limited() && b.latest.rate > b.least {
+	if ended := c.reports > 0 && c.loss() < (t.loss+b.links.loss)/2; ended || b.links.excess(&c) > 0 && (c.loss() > heavyLoss || t.undone.limited() && b.latest.rate > b.least) {
 		b.fill(now, b.latest.rate, firmSpan)
 		b.policedUntil = now.Add(2 * lapse)
 	} else {

@@ -59,6 +59,7 @@ func byWait(a, b probe) int { return cmp.Compare(a.wait, b.wait) }
 type departure struct {
 	counts
 	census census // of the reports that the edge has counted too
+	tally  tally  // of all reports, as the edge counts them
 	timed  int
 	probes []probe // a sample of those
 }
@@ -99,6 +100,7 @@ func (f *flight) reported(r *report) {
 		return
 	}
 	d := f.at(slotAt(r.sentAt))
+	d.tally.add(r.tally())
 	d.reports, d.received, d.lost = d.reports+1, d.received+float64(r.received), d.lost+float64(r.lost)
 	if d.squares += float64(r.weight * (r.received + r.lost)); r.lost > 0 {
 		d.struck++
@@ -185,12 +187,18 @@ func (f *flight) backlog(p probe, rate float64) time.Duration {
 type ownLinks struct {
 	loss    float64
 	scatter time.Duration
+	shared  float64 // the loss that the edge's other viewers have lately had
 }
+
+// usual returns the loss that says nothing of the bottleneck. These viewers may have been grouped for having worse links than the others.
+func (o *ownLinks) usual() float64 { return max(o.loss, 2*o.shared) }
 
 // excess returns by how much a loss is beyond theirs, or zero if chance explains it.
 func (o *ownLinks) excess(c *counts) float64 {
-	excess := c.loss() - o.loss
-	if c.struck < leastWitnesses/2 || excess < fullLoss+3*math.Sqrt(max(o.loss, fullLoss/6)/max(c.packets(), 1)) {
+	excess := c.loss() - o.usual()
+	// Their links lose packets in bursts, so it is the trains that are struck by chance, and not each packet.
+	chance := max(max(o.loss, fullLoss/6)/max(c.packets(), 1), o.shared*c.loss()/float64(max(c.struck, 1)))
+	if c.struck < leastWitnesses/2 || excess < fullLoss+3*math.Sqrt(chance) {
 		return 0
 	}
 	return excess

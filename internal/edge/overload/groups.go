@@ -78,6 +78,9 @@ func (gs *groups) step(now mono.Time, s *Sample, p *path, starved bool) {
 				s.Viewers[i].Member.join(nil)
 			}
 		} else {
+			if g.links.shared = 0; mostTroubled { // otherwise those who lose packets may be behind the same bottleneck, in another group
+				g.links.shared = g.othersLoss(&p.history)
+			}
 			gs.control(now, g, s.Viewers, &p.history, starved || mostTroubled && edge.troubled&0b1111 != 0 && !g.limited())
 		}
 		return over
@@ -179,8 +182,7 @@ func (gs *groups) likeliest(own pattern, present *subgroup, suffers bool) *subgr
 	return best
 }
 
-// form tries one suspect's pattern on the others. A group that chance has formed does no harm, since its controller
-// sets a limit only on what it sees afterwards. Sound says that no shard has just been starved, which makes false waits.
+// form tries one suspect's pattern on the others. Sound says that no shard has just been starved, which makes false waits.
 func (gs *groups) form(now mono.Time, viewers []Viewer, shared uint32, heard int, sound bool) {
 	if len(gs.suspects) < leastWitnesses || len(gs.all) == mostGroups {
 		return
@@ -199,15 +201,27 @@ func (gs *groups) form(now mono.Time, viewers []Viewer, shared uint32, heard int
 	if len(members) < leastWitnesses || count(theirs.troubled) < suspectBins {
 		return
 	}
-	spared := 0
+	var spared, allSuffering int
+	var everybody census
 	for i := range viewers {
 		if viewers[i].Member != nil {
-			if own := patternOf(i); own.troubled&theirs.troubled == 0 && count(own.heard&theirs.troubled) >= suspectBins {
+			own := patternOf(i)
+			if own.troubled&theirs.troubled == 0 && count(own.heard&theirs.troubled) >= suspectBins {
 				spared++
+			}
+			if everybody = everybody.plus(1, own.census(theirs.troubled)); viewers[i].Member.suffers(now) {
+				allSuffering++
 			}
 		}
 	}
 	if spared < max(heard/4, leastWitnesses/2) { // the trouble may be the edge's own
+		return
+	}
+	var matched census
+	for _, i := range members {
+		matched = matched.plus(1, patternOf(i).census(theirs.troubled))
+	}
+	if matched.byChance(len(members), everybody, heard) {
 		return
 	}
 	g, suffering, sending := gs.add(now), 0, 0.0
@@ -220,7 +234,8 @@ func (gs *groups) form(now mono.Time, viewers []Viewer, shared uint32, heard int
 		m.join(g)
 	}
 	// A measurement would take another half second, in which their repairs would crowd out the keyframe of a lower layer.
-	if sound && 2*suffering > len(members) {
+	// But if many others suffer too, these may only have been the unluckiest.
+	if sound && 2*suffering > len(members) && 5*(allSuffering-suffering) < 2*(heard-len(members)) {
 		g.knee, g.fullAt = firstShare*sending, now
 	}
 }

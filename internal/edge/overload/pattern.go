@@ -57,6 +57,11 @@ func (p pattern) without(bins uint32) pattern {
 
 func count(bins uint32) int { return bitwise.OnesCount32(bins) }
 
+// census counts some bins as if each were a train.
+func (p pattern) census(bins uint32) census {
+	return census{count(p.heard & bins), count(p.troubled & bins)}
+}
+
 // ownTrouble returns the share of bins in which a viewer has trouble while a bottleneck has none.
 func (p pattern) ownTrouble(of pattern) float64 {
 	calm := of.heard &^ of.troubled & p.heard
