@@ -89,6 +89,7 @@ func (n *Node) recordToBucket(config *packager.Config) error {
 	if config.Record == "" {
 		return errors.New("a bucket needs --state-dir for its spool")
 	}
+	config.HasStopped = func(id media.StreamID) bool { return webhook.HasStopped(context.Background(), n.peers(), id) }
 	config.Announce = func(ctx context.Context, whole recording.Whole) error {
 		return webhook.Announce(ctx, n.peers(), webhook.Ready{
 			Stream: whole.Stream, End: whole.End.UnixMilli(),

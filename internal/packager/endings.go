@@ -64,3 +64,8 @@ func (e *endings) mayGoOn(id media.StreamID, since time.Time) bool {
 	defer e.mu.Unlock()
 	return e.doubted[id] != 0 || e.newAt != 0 && !e.seenToEnd[id] && time.Since(since) < maxUnfedStart
 }
+
+// mayGrow is mayGoOn for a recording in a store. Unlike a live playlist's end tag, its end can be taken back.
+func (p *Packager) mayGrow(id media.StreamID, since time.Time) bool {
+	return p.endings.mayGoOn(id, since) && (p.config.HasStopped == nil || !p.config.HasStopped(id))
+}

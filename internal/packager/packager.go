@@ -36,6 +36,8 @@ type Config struct {
 	// Store, unless it is nil, gets the recordings from that directory, and Announce is told of each that is whole.
 	Store    recording.Store
 	Announce func(context.Context, recording.Whole) error
+	// HasStopped, if set, reports whether the origins have ended a stream at its goodbye. Its recording is then whole, even if the tree is in doubt.
+	HasStopped func(media.StreamID) bool
 	// RecordOnly has patterns, as for path.Match, of the broadcasts to record. Without any, all are.
 	RecordOnly []string
 	RecordFor  time.Duration // after which a segment is deleted; zero for never
@@ -125,7 +127,7 @@ func (p *Packager) Start(tree Tree) {
 		go p.recorder.DoubtUnended(ctx, hls.EndAfter, p.receives)
 	}
 	if p.config.Store != nil {
-		go p.recorder.KeepCopying(ctx, recording.Ending{MayGoOn: p.endings.mayGoOn, IsLive: p.isLive, Announce: p.config.Announce})
+		go p.recorder.KeepCopying(ctx, recording.Ending{MayGoOn: p.mayGrow, IsLive: p.isLive, Announce: p.config.Announce})
 	}
 	if p.config.RecordFor > 0 {
 		go p.recorder.Retain(ctx, p.config.RecordFor)

@@ -476,6 +476,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`SpillwaySeatsRunningOut` cannot fire with a reserve](no-alert-with-a-reserve.md)
 - [A newcomer in a split fleet was told of no door on the other side](no-door-across-a-split.md)
 - [Behind haproxy, nobody reached a door while none was ready](no-door-is-ready.md)
+- [After a zone was lost, a goodbye brought no end and no recording](no-end-beside-a-lost-zone.md)
 - [While an origin is dead, ends are late or missing unless an upgraded edge runs](no-end-without-a-new-edge.md)
 - [Packets arrived, no frame came of them, and the sender stayed on air](no-frames.md)
 - [A session that ends while its lease has lapsed has no line](no-line-without-a-lease.md)
@@ -782,6 +783,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A webhook was sent before it was stored](webhook-sent-before-it-was-stored.md)
 - [Origins forgot an ended stream after an hour, and sent wrong webhooks](webhooks-forget-after-an-hour.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
+- [The webhooks of feeds and recordings bypassed their stream's queue](webhooks-took-three-paths.md)
 - [Wide pixels were shown squeezed](wide-pixels-are-squeezed.md)
 - [`WriteVideo` blocked on a narrow interface](write-blocks.md)
 - [A node was taken for the one that had its address before](wrong-node-at-an-address.md)

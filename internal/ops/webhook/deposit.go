@@ -32,7 +32,9 @@ var depositRules = replica.Rules[Deposit]{
 		merged.Forgotten = max(merged.Forgotten, b.History.Forgotten)
 		return Deposit{a.Receiver, merged}
 	},
-	Expires: func(d Deposit) time.Time { return time.UnixMilli(d.History.activeAt()).Add(endedMemory) },
+	Expires: func(d Deposit) time.Time {
+		return time.UnixMilli(max(d.History.activeAt(), d.History.NoticedAt)).Add(endedMemory)
+	},
 }
 
 // OpenDeposits reads what origins have left with this node. With an empty path, that is only in memory.

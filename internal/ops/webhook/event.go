@@ -55,7 +55,13 @@ type Event struct {
 	Reason Reason `json:"reason,omitempty"`
 	At     int64  `json:"at"` // it rises with each event of a stream
 	Airing Airing `json:"airing"`
+
+	// A notice has one of these. It says nothing of its stream's state, and its At is when it was queued.
+	Feed      *Feed      `json:"feed,omitempty"`
+	Recording *Recording `json:"recording,omitempty"`
 }
+
+func (e Event) isNotice() bool { return e.Feed != nil || e.Recording != nil }
 
 func (e Event) live() bool { return e.Type == Started || e.Type == Takeover }
 
@@ -115,10 +121,19 @@ type Data struct {
 	Feed      *Feed      `json:"feed,omitempty"`
 }
 
-func (e Event) payload() Payload {
-	a := e.Airing
+// payload gives a notice the state and the time of its stream's latest event, since a receiver takes the state from the event with the latest time.
+func (e Event) payload(latest Event) Payload {
+	a, state := e.Airing, e
+	if e.isNotice() && latest.ID != "" {
+		state = latest
+	} else if e.isNotice() {
+		state.At = a.Since
+	}
 	return Payload{
-		Version: payloadVersion, ID: e.ID, Type: e.Type, Timestamp: time.UnixMilli(e.At).UTC(),
-		Data: Data{Broadcast: a.Stream.Broadcast, Stream: a.Stream.Stream, Live: e.live(), Origin: a.Origin, Holder: a.Holder, Priority: a.Priority, Reason: e.Reason},
+		Version: payloadVersion, ID: e.ID, Type: e.Type, Timestamp: time.UnixMilli(state.At).UTC(),
+		Data: Data{
+			Broadcast: a.Stream.Broadcast, Stream: a.Stream.Stream, Live: state.live(), Origin: a.Origin, Holder: a.Holder, Priority: a.Priority, Reason: e.Reason,
+			Recording: e.Recording, Feed: e.Feed,
+		},
 	}
 }

@@ -21,6 +21,11 @@ type History struct {
 	Settled []string `json:"settled,omitempty"`   // the IDs of those, and of earlier ones
 	OnAirAt int64    `json:"on_air_at,omitempty"` // when any origin last saw Latest's session on air; zero if that is not known
 	Goodbye bool     `json:"goodbye,omitempty"`   // that session has said goodbye
+	// The events of feeds and recordings have lists of their own, since release 0.8.0 takes any other type in Pending for an end.
+	// A stream may have only those. Latest then has nothing but the stream's name.
+	Notices   []Event  `json:"notices,omitempty"`    // the pending ones, oldest first
+	Noticed   []string `json:"noticed,omitempty"`    // the IDs of the latest settled ones
+	NoticedAt int64    `json:"noticed_at,omitempty"` // the time of the latest of either
 	// Forgotten is not of this stream. It is the time of the newest end of any that the origins no longer remember.
 	Forgotten int64 `json:"forgotten,omitempty"`
 }
@@ -30,22 +35,39 @@ func (h *History) activeAt() int64 { return max(h.Latest.At, h.OnAirAt) }
 
 // outdated reports whether a history has nothing to send, and nothing newer than an end that has been forgotten.
 func (h *History) outdated(forgotten int64) bool {
-	return len(h.Pending) == 0 && h.activeAt() <= forgotten
+	return h.waiting() == 0 && max(h.activeAt(), h.NoticedAt) <= forgotten
 }
 
 func (h *History) name() string { return h.Latest.Airing.Stream.String() }
 
-func (h *History) size() int { return 1 + len(h.Pending) + len(h.Past) + len(h.Settled) }
+func (h *History) size() int { return 1 + h.waiting() + len(h.Past) + len(h.Settled) + len(h.Noticed) }
+
+func (h *History) waiting() int { return len(h.Pending) + len(h.Notices) }
+
+// queue returns the pending events of both lists.
+func (h *History) queue() []Event { return slices.Concat(h.Pending, h.Notices) }
+
+// next returns the event that is to be sent first, or the zero Event.
+func (h *History) next() Event {
+	switch {
+	case len(h.Notices) > 0 && (len(h.Pending) == 0 || h.Notices[0].At < h.Pending[0].At):
+		return h.Notices[0]
+	case len(h.Pending) > 0:
+		return h.Pending[0]
+	}
+	return Event{}
+}
 
 func (h *History) clone() History {
 	clone := *h
 	clone.Pending, clone.Past, clone.Settled = slices.Clone(h.Pending), slices.Clone(h.Past), slices.Clone(h.Settled)
+	clone.Notices, clone.Noticed = slices.Clone(h.Notices), slices.Clone(h.Noticed)
 	return clone
 }
 
 // sameEvents reports whether two histories have the same latest and pending events. A change in either is news for other origins.
 func (h *History) sameEvents(other *History) bool {
-	return byTime(h.Latest, other.Latest) == 0 && slices.CompareFunc(h.Pending, other.Pending, byTime) == 0
+	return byTime(h.Latest, other.Latest) == 0 && slices.CompareFunc(h.Pending, other.Pending, byTime) == 0 && slices.CompareFunc(h.Notices, other.Notices, byTime) == 0
 }
 
 func byTime(a, b Event) int { return cmp.Or(cmp.Compare(a.At, b.At), cmp.Compare(a.ID, b.ID)) }
@@ -75,7 +97,29 @@ func (h *History) enqueue(event Event) {
 	}
 }
 
+func (h *History) addNotice(notice Event) {
+	if !slices.Contains(h.Noticed, notice.ID) {
+		h.Latest.Airing.Stream, h.Notices, h.NoticedAt = notice.Airing.Stream, insert(h.Notices, notice), max(h.NoticedAt, notice.At)
+	}
+}
+
+func (h *History) settleNotice(id string) {
+	h.Notices, h.Noticed = slices.DeleteFunc(h.Notices, Event{ID: id}.sameID), remember(h.Noticed, id)
+}
+
+// remember adds an ID to the latest maxSettled.
+func remember(ids []string, id string) []string {
+	if slices.Contains(ids, id) {
+		return ids
+	}
+	return append(ids[max(0, len(ids)+1-maxSettled):], id)
+}
+
 func (h *History) settle(event Event) {
+	if event.isNotice() {
+		h.settleNotice(event.ID)
+		return
+	}
 	h.settleID(event.ID)
 	h.Past = insert(h.Past, event)
 	h.Past = h.Past[max(0, len(h.Past)-maxPast):]
@@ -85,10 +129,7 @@ func (h *History) isPast(event Event) bool { return slices.ContainsFunc(h.Past, 
 
 // settleID takes an event out of the queue, and keeps it from coming back with another origin's history.
 func (h *History) settleID(id string) {
-	h.Pending = slices.DeleteFunc(h.Pending, Event{ID: id}.sameID)
-	if !slices.Contains(h.Settled, id) {
-		h.Settled = append(h.Settled[max(0, len(h.Settled)+1-maxSettled):], id)
-	}
+	h.Pending, h.Settled = slices.DeleteFunc(h.Pending, Event{ID: id}.sameID), remember(h.Settled, id)
 }
 
 // end returns the event that ends Latest's session. The reason counts unless the session has said goodbye.
@@ -118,6 +159,13 @@ func (h *History) merge(other History) {
 	for _, event := range other.Pending {
 		h.enqueue(event)
 	}
+	for _, id := range other.Noticed {
+		h.settleNotice(id)
+	}
+	for _, notice := range other.Notices {
+		h.addNotice(notice)
+	}
+	h.Latest.Airing.Stream, h.NoticedAt = other.Latest.Airing.Stream, max(h.NoticedAt, other.NoticedAt)
 	earlier := other
 	if byTime(other.Latest, h.Latest) > 0 {
 		earlier = *h

@@ -12,9 +12,11 @@ import (
 const (
 	// After a failure an event waits firstRetry, and then twice as long each time, up to longestRetry.
 	firstRetry, longestRetry = time.Second, time.Minute
-	// An event is given up after giveUpAfter, or when its stream has maxPending later ones.
+	// An event is given up after giveUpAfter, or when its stream has maxPending later ones in its list.
 	giveUpAfter = 24 * time.Hour
 	maxPending  = 32
+	// While the receiver is away, events outlast giveUpAfter, up to maxOverdue in all.
+	maxOverdue = 10_000
 	// standInDelay is how long an origin leaves an event to each one before it. It outlasts an attempt that times out.
 	standInDelay = 15 * time.Second
 )
@@ -40,6 +42,9 @@ func (t *tracker) change(now time.Time, s *stream, edit func()) {
 	for s.reconcile(); len(s.Pending) > maxPending; t.dropped++ {
 		s.settle(s.Pending[0])
 	}
+	for ; len(s.Notices) > maxPending; t.dropped++ {
+		s.settle(s.Notices[0])
+	}
 	if s.sameEvents(&before) {
 		return
 	}
@@ -47,12 +52,28 @@ func (t *tracker) change(now time.Time, s *stream, edit func()) {
 		s.latestAt, s.missingAt = now, time.Time{}
 	}
 	arrivals := map[string]arrival{}
-	for _, event := range s.Pending {
+	for _, event := range s.queue() {
 		arrivals[event.ID] = cmp.Or(s.arrivals[event.ID], arrival{now, s.version})
 	}
-	if s.arrivals = arrivals; len(s.Pending) == 0 || s.Pending[0].ID != s.failedID {
+	if s.arrivals = arrivals; s.waiting() == 0 || s.next().ID != s.failedID {
 		s.attempts = attempts{underWay: s.underWay}
 	}
+}
+
+// notify queues a notice behind all that its stream has, unless it is there or settled.
+func (t *tracker) notify(now time.Time, notice Event) {
+	s := t.stream(notice.Airing.Stream)
+	if t.awaits(notice) {
+		return
+	}
+	notice.At = max(now.UnixMilli(), s.Latest.At, s.NoticedAt+1)
+	t.change(now, s, func() { s.addNotice(notice) })
+}
+
+// awaits reports whether a notice is pending.
+func (t *tracker) awaits(notice Event) bool {
+	s := t.streams[notice.Airing.Stream]
+	return s != nil && slices.ContainsFunc(s.Notices, notice.sameID)
 }
 
 // adoptFromApart merges in the histories of origins that may not know this one's events. Their pending events may be under way.
@@ -75,7 +96,7 @@ func (t *tracker) adoptFromApart(now time.Time, histories []History) {
 // noteDelivered takes the IDs of events that other origins have delivered.
 func (t *tracker) noteDelivered(now time.Time, ids map[string]bool) {
 	for _, s := range t.streams {
-		for _, event := range slices.Clone(s.Pending) {
+		for _, event := range s.queue() {
 			if ids[event.ID] {
 				t.change(now, s, func() { s.settle(event) })
 			}
@@ -89,11 +110,12 @@ func (t *tracker) due(now time.Time, rank int, stored uint64) (event Event, ok b
 	var first *stream
 	var firstCame time.Time
 	for _, s := range t.streams {
-		if len(s.Pending) == 0 || s.underWay || now.Before(s.retryAt) {
+		if s.waiting() == 0 || s.underWay || now.Before(s.retryAt) {
 			continue
 		}
-		came := s.arrivals[s.Pending[0].ID]
-		if s.Pending[0].Type == Started && now.Before(s.heldUntil) || came.version > stored || now.Sub(came.at) < time.Duration(rank)*standInDelay {
+		next := s.next()
+		came := s.arrivals[next.ID]
+		if next.Type == Started && now.Before(s.heldUntil) || came.version > stored || now.Sub(came.at) < time.Duration(rank)*standInDelay {
 			continue
 		}
 		if first == nil || cmp.Or(s.retryAt.Compare(first.retryAt), came.at.Compare(firstCame)) < 0 {
@@ -104,7 +126,7 @@ func (t *tracker) due(now time.Time, rank int, stored uint64) (event Event, ok b
 		return event, false
 	}
 	first.underWay = true
-	return first.Pending[0], true
+	return first.next(), true
 }
 
 // finish ends an attempt.
@@ -114,7 +136,7 @@ func (t *tracker) finish(now time.Time, event Event, delivered bool) {
 		return
 	}
 	if s.underWay = false; !delivered {
-		if now.Sub(time.UnixMilli(event.At)) <= giveUpAfter {
+		if now.Sub(time.UnixMilli(event.At)) <= giveUpAfter || t.receiverAway && t.pending() <= maxOverdue {
 			s.backoff = min(max(2*s.backoff, firstRetry), longestRetry)
 			s.failedID, s.retryAt = event.ID, now.Add(s.backoff)
 			return
@@ -126,7 +148,7 @@ func (t *tracker) finish(now time.Time, event Event, delivered bool) {
 
 func (t *tracker) pending() (events int) {
 	for _, s := range t.streams {
-		events += len(s.Pending)
+		events += s.waiting()
 	}
 	return events
 }

@@ -75,12 +75,32 @@ func (s *Service) whoKeepHistories(seats panel) panel {
 
 // standIns returns the first members that a node lists: origins, then relays, then the rest.
 func standIns(p peers.Peers) (names []string) {
+	view, listed := p.Members(), map[string]bool{}
 	for _, name := range slices.Concat(p.Running(fleet.Origin), p.Running(fleet.Relay), p.Running("")) {
-		if len(names) < panelSize && !slices.Contains(names, name) {
-			names = append(names, name)
+		if !listed[name] {
+			listed[name], names = true, append(names, name)
 		}
 	}
-	return names
+	return spread(names, func(name string) string {
+		member, _ := view.Find(name)
+		return member.Zone
+	})
+}
+
+// spread seats the first of some members, from each zone in turn. Of three zones or more, none gets half the seats.
+func spread(names []string, zoneOf func(string) string) panel {
+	turns, sizes := map[string]int{}, map[string]int{}
+	for _, name := range names {
+		zone := zoneOf(name)
+		turns[name] = sizes[zone]
+		sizes[zone]++
+	}
+	seats := slices.SortedStableFunc(slices.Values(names), func(a, b string) int { return cmp.Compare(turns[a], turns[b]) })
+	seats = seats[:min(len(seats), panelSize)]
+	for len(sizes) >= fewestVoters && 2*(turns[seats[len(seats)-1]]+1) >= len(seats) {
+		seats = seats[:len(seats)-1]
+	}
+	return seats
 }
 
 func serveStandIns(p peers.Peers) {

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"math/rand/v2"
 	"strconv"
 	"testing"
 )
@@ -26,6 +27,26 @@ func TestOnlyOneSideOfAnySplitHasThePanel(t *testing.T) {
 			}
 			if running > 0 && (sends(0) && sends(1) || known && !sends(0) && !sends(1)) {
 				t.Fatalf("sides that reach %v and know that %v have stopped send: %v and %v", reached, knowsStop, sends(0), sends(1))
+			}
+		}
+	}
+}
+
+func TestTheStandInsOutlastAnyOneOfThreeZones(t *testing.T) {
+	for seed := range uint64(200) {
+		random, names := rand.New(rand.NewPCG(seed, 0)), []string{"a", "b", "c"}
+		for i := range random.IntN(12) {
+			names = append(names, string("aaaabcd"[random.IntN(7)])+strconv.Itoa(i))
+		}
+		random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+		seats := spread(names, func(name string) string { return name[:1] })
+		for _, lost := range []byte("abcd") {
+			reached := map[string]bool{}
+			for _, name := range names {
+				reached[name] = name[0] != lost
+			}
+			if len(seats) == 0 || !seats.sidesWith(reached) {
+				t.Errorf("of %v, %v stand in, which fails without zone %c", names, seats, lost)
 			}
 		}
 	}

@@ -99,6 +99,13 @@ func (r rebuff) Error() string {
 	return text
 }
 
+// isAway reports whether an attempt failed for a cause that cannot lie in its event.
+func isAway(outcome error) bool {
+	failure, unreached := errors.AsType[*net.OpError](outcome)
+	refused, _ := errors.AsType[rebuff](outcome)
+	return unreached && failure.Op == "dial" || refused.status == http.StatusServiceUnavailable
+}
+
 // pauseAfter heeds Retry-After and 410. Neither stops the events for good, since a proxy that is set up wrongly may have sent it.
 func pauseAfter(response *http.Response) time.Duration {
 	asked := response.Header.Get("Retry-After")

@@ -1,8 +1,11 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
@@ -11,13 +14,19 @@ import (
 	"spillway.example/spillway/internal/media"
 )
 
-// A packager keeps the event of a whole recording until it has been delivered, and has an origin make each attempt. So only origins need --webhook.
+// A packager keeps the event of a whole recording until an origin has settled it. So only origins need --webhook.
 
 // RecordingReady says that a recording has ended, and that all of it is in its store.
 const RecordingReady Type = "recording.ready"
 
-// recordingCall replies whether the origin has a receiver.
-const recordingCall rpc.Method[Ready, bool] = "webhook-recording"
+const (
+	// recordingCall replies whether the origin has a receiver.
+	recordingCall rpc.Method[Ready, bool] = "webhook-recording"
+	// stoppedCall asks an origin whether a stream's latest event is a goodbye.
+	stoppedCall rpc.Method[media.StreamID, bool] = "webhook-stopped"
+
+	settledPoll = 50 * time.Millisecond
+)
 
 // Ready is the event of a whole recording.
 type Ready struct {
@@ -33,7 +42,7 @@ type Recording struct {
 	Holes    int     `json:"holes"`
 }
 
-// Announce makes one attempt to deliver the event. It also succeeds if no origin has a receiver.
+// Announce has the event queued, and fails unless it is soon settled. It also succeeds if no origin has a receiver.
 func Announce(ctx context.Context, p peers.Peers, event Ready) error {
 	origins := p.Running(fleet.Origin)
 	if len(origins) == 0 {
@@ -52,27 +61,38 @@ func Announce(ctx context.Context, p peers.Peers, event Ready) error {
 	return failure
 }
 
-// postRecording dates the event by the recording's end. A receiver that takes a stream's state from its latest event so stays right.
-func (s *Service) postRecording(ctx context.Context, event Ready) (hasReceiver bool, err error) {
+// queueRecording may be called again and again for one event.
+func (s *Service) queueRecording(ctx context.Context, ready Ready) (hasReceiver bool, _ error) {
 	if s.config.URL == "" {
 		return false, nil
 	}
+	event := Event{ID: eventID(RecordingReady, ready), Type: RecordingReady, Airing: Airing{Stream: ready.Stream, Since: ready.End}, Recording: &ready.Recording}
 	s.mu.Lock()
-	paused := time.Now().Before(s.pausedUntil)
+	s.tracker.notify(time.Now(), event)
 	s.mu.Unlock()
-	if paused {
-		return true, errors.New("the receiver has asked for a pause")
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
+	defer cancel()
+	for range ticks(ctx, settledPoll) {
+		s.mu.Lock()
+		waits := s.tracker.awaits(event)
+		s.mu.Unlock()
+		if !waits {
+			return true, nil
+		}
 	}
-	err = post(ctx, s.client, s.config.URL, s.config.Ring, Payload{
-		Version: payloadVersion, ID: eventID(RecordingReady, event), Type: RecordingReady, Timestamp: time.UnixMilli(event.End).UTC(),
-		Data: Data{Broadcast: event.Stream.Broadcast, Stream: event.Stream.Stream, Recording: &event.Recording},
-	})
+	return true, cmp.Or(s.Stats().Problem, errors.New("the event waits in an origin's queue"))
+}
+
+// HasStopped reports whether an origin that sends events has ended a stream at its sender's goodbye.
+// That settles it for a packager that suspects a split.
+func HasStopped(ctx context.Context, p peers.Peers, stream media.StreamID) bool {
+	answers := slices.Collect(maps.Values(peers.Call(ctx, p, peers.Present(p.Members(), fleet.Origin), stoppedCall, stream)))
+	return slices.Contains(answers, true)
+}
+
+func (s *Service) hasStopped(_ context.Context, id media.StreamID) (bool, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.heed(err); err == nil {
-		s.stats.Delivered++
-	} else {
-		s.stats.Failed++
-	}
-	return true, err
+	known := s.tracker.streams[id]
+	return known != nil && known.Latest.Reason == Stopped && !s.stats.Outvoted, nil
 }

@@ -76,9 +76,10 @@ type Service struct {
 	ranAt       time.Time // when the process was last seen to run
 	paused      bool      // it has stood still since the last step
 	posting     int
-	pausedUntil time.Time            // at the receiver's wish
+	pausedUntil time.Time            // at the receiver's wish, to whichever origin
+	askedUntil  time.Time            // to this one
 	delivered   map[string]time.Time // by ID
-	notices     map[string]*notice   // by ID
+	troubles    map[string]trouble   // by ID
 	stats       Stats
 }
 
@@ -101,7 +102,7 @@ func (s Stats) Withheld() int {
 
 // New reads what an earlier process has left, and makes the origin answer the others.
 func New(config Config) (*Service, error) {
-	s := &Service{config: config, client: newClient(config.Host), delivered: map[string]time.Time{}, deposited: map[string]uint64{}, notices: map[string]*notice{}, roundAt: time.Now(), ranAt: time.Now()}
+	s := &Service{config: config, client: newClient(config.Host), delivered: map[string]time.Time{}, deposited: map[string]uint64{}, roundAt: time.Now(), ranAt: time.Now()}
 	if config.URL != "" {
 		s.receiver, s.file = eventID(config.URL), statefile.File[[]History]{Path: config.StatePath, Version: fileVersion}
 		s.former.file = statefile.File[storedPanel]{Path: config.PanelPath, Version: 1}
@@ -121,7 +122,8 @@ func New(config Config) (*Service, error) {
 	s.deposits = replica.Share(config.Deposits, config.Peers, depositsName, s.adoptDeposits)
 	serveStandIns(config.Peers)
 	reportCall.Handle(config.Calls, s.report)
-	recordingCall.Handle(config.Calls, s.postRecording)
+	recordingCall.Handle(config.Calls, s.queueRecording)
+	stoppedCall.Handle(config.Calls, s.hasStopped)
 	historyCall.Handle(config.Calls, s.page)
 	shareCall.Handle(config.Calls, s.adopt)
 	return s, nil
@@ -133,6 +135,7 @@ func (s *Service) report(context.Context, struct{}) (Report, error) {
 	defer s.mu.Unlock()
 	maps.DeleteFunc(s.delivered, func(_ string, at time.Time) bool { return time.Since(at) > deliveredMemory })
 	report.Receiver, report.Delivered = s.receiver, slices.Collect(maps.Keys(s.delivered))
+	report.Pause = max(time.Until(s.askedUntil), 0)
 	return report, nil
 }
 
@@ -166,9 +169,10 @@ func (s *Service) round(ctx context.Context) {
 	found.reports = peers.Call(ctx, s.config.Peers, origins, reportCall, struct{}{})
 	rank, fellows, delivered := s.followOthers(ctx, found.reports)
 	silent := peers.Silent(origins, found.reports)
+	found.silent, found.sends = silent, !s.Stats().Outvoted
 	s.noteContacts(found)
 	// The side that sends no events cannot tell what has become of the other's streams, whatever its witnesses say.
-	if found.whole = knowsFleet && len(silent) == 0; !found.whole && !s.Stats().Outvoted {
+	if found.whole = knowsFleet && len(silent) == 0; !found.whole && found.sends {
 		s.askWitnesses(ctx, &found, silent)
 	}
 	if time.Since(found.began) > roundInterval/2 { // its own senders may have changed meanwhile
@@ -176,6 +180,7 @@ func (s *Service) round(ctx context.Context) {
 	}
 	observed := s.step(ctx, func(now time.Time) {
 		s.tracker.observe(now, found)
+		s.queueTroubles(now)
 		s.tracker.noteDelivered(now, delivered)
 	})
 	if !observed {
@@ -188,7 +193,6 @@ func (s *Service) round(ctx context.Context) {
 			s.stored = 0
 		}
 		s.startDue(ctx)
-		s.startNotices(ctx, delivered)
 	})
 }
 
@@ -264,6 +268,9 @@ func (s *Service) followOthers(ctx context.Context, reports map[string]Report) (
 		if fellows++; origin < s.config.Name {
 			rank++
 		}
+		s.mu.Lock()
+		s.pause(report.Pause)
+		s.mu.Unlock()
 		for _, id := range report.Delivered {
 			delivered[id] = true
 		}
@@ -281,12 +288,12 @@ func (s *Service) startDue(ctx context.Context) {
 			return
 		}
 		s.posting++
-		go s.deliver(ctx, event)
+		go s.deliver(ctx, event, event.payload(s.tracker.streams[event.Airing.Stream].Latest))
 	}
 }
 
-func (s *Service) deliver(ctx context.Context, event Event) {
-	err := post(ctx, s.client, s.config.URL, s.config.Ring, event.payload())
+func (s *Service) deliver(ctx context.Context, event Event, payload Payload) {
+	err := post(ctx, s.client, s.config.URL, s.config.Ring, payload)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
@@ -295,17 +302,20 @@ func (s *Service) deliver(ctx context.Context, event Event) {
 	} else if s.stats.Failed++; s.stats.Problem == nil {
 		s.config.Log.Warn("a webhook failed, and will be sent again", "stream", event.Airing.Stream, "error", err)
 	}
-	s.heed(err)
-	s.stats.Problem = err
+	if refused, ok := errors.AsType[rebuff](err); ok && refused.pause > max(time.Until(s.askedUntil), 0) {
+		s.askedUntil = time.Now().Add(refused.pause)
+		s.pause(refused.pause)
+	}
+	s.stats.Problem, s.tracker.receiverAway = err, isAway(err)
 	s.posting--
 	s.tracker.finish(time.Now(), event, err == nil)
 	s.startDue(ctx)
 }
 
-// heed notes the pause that a receiver has asked for, with mu held.
-func (s *Service) heed(outcome error) {
-	if refused, ok := errors.AsType[rebuff](outcome); ok && refused.pause > max(time.Until(s.pausedUntil), 0) {
-		s.pausedUntil = time.Now().Add(refused.pause)
+// pause notes one that the receiver has asked for, with mu held.
+func (s *Service) pause(length time.Duration) {
+	if length > max(time.Until(s.pausedUntil), 0) {
+		s.pausedUntil = time.Now().Add(length)
 	}
 }
 

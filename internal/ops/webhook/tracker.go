@@ -30,6 +30,8 @@ type Report struct {
 	// Receiver is a digest of its webhook's URL, and is empty if it has none. Delivered has the IDs of the events that it has lately delivered there.
 	Receiver  string   `codec:",omitempty"`
 	Delivered []string `codec:",omitempty"`
+	// Pause is what is left of the one that the receiver has asked of it.
+	Pause time.Duration `codec:",omitempty"`
 }
 
 // stream is a History, and the state of this origin's own work on it.
@@ -51,6 +53,10 @@ type tracker struct {
 	markedAt  time.Time // when the streams on air last counted as changed
 	forgotten int64     // the time of the newest end whose history has been deleted, here or at another origin
 	dropped   uint64    // events that were given up
+	// receiverAway says that the latest attempt failed as any other would have. Otherwise it may be the event that the receiver cannot take.
+	receiverAway bool
+	// senders has the streams of which each origin had one, by its last report.
+	senders map[string][]media.StreamID
 }
 
 func (t *tracker) touch(s *stream) {
@@ -73,11 +79,13 @@ type survey struct {
 	began   time.Time
 	self    string            // this origin's name. Its report is new, and the others' may be as old as the round
 	reports map[string]Report // of the origins that answered, by name
+	silent  []string          // the others
 	whole   bool              // no other origin can be running
 	// Otherwise it may be this origin that is cut off, and witnesses must confirm an end.
 	notLive    []media.StreamID // a witness would tell viewers that these are not live
 	silentGone bool             // a witness takes the origins that did not answer for dead, and sees no sign of a split
 	othersGone bool             // and this origin has met all that there are
+	sends      bool             // this origin is on the side of any split that sends events
 	cutOff     []string         // the origins that did not answer, although gossip shows them alive
 }
 
@@ -119,6 +127,7 @@ func (t *tracker) sight(reports map[string]Report) map[media.StreamID]sighting {
 // observe takes one round.
 func (t *tracker) observe(now time.Time, round survey) {
 	sightings := t.sight(round.reports)
+	t.noteSenders(round)
 	for id, seen := range sightings {
 		if seen.onAir.Origin != "" {
 			t.stream(id)
@@ -134,7 +143,7 @@ func (t *tracker) observe(now time.Time, round survey) {
 			}
 		case s.Latest.live():
 			t.noteMissing(now, s, seen, round)
-		case len(s.Pending) == 0 && !seen.silent && !seen.waiting && now.Sub(time.UnixMilli(s.Latest.At)) > endedMemory:
+		case s.waiting() == 0 && !seen.silent && !seen.waiting && now.Sub(time.UnixMilli(max(s.Latest.At, s.NoticedAt))) > endedMemory:
 			longEnded = append(longEnded, s)
 		}
 	}
@@ -143,13 +152,34 @@ func (t *tracker) observe(now time.Time, round survey) {
 	}
 }
 
+func (t *tracker) noteSenders(round survey) {
+	senders := map[string][]media.StreamID{}
+	for _, origin := range round.silent {
+		senders[origin] = t.senders[origin]
+	}
+	for origin, report := range round.reports {
+		senders[origin] = slices.Concat(report.Waiting, report.Silent)
+		for _, airing := range report.OnAir {
+			senders[origin] = append(senders[origin], airing.Stream)
+		}
+	}
+	t.senders = senders
+}
+
+// leftForGood reports whether a stream's sender has said goodbye on the side that sends, and no other is known on any side.
+// Witnesses confirm nothing while they suspect a split, as they do for long after a zone is lost.
+func (t *tracker) leftForGood(s *stream, round survey) bool {
+	return s.Goodbye && round.sends && len(round.cutOff) == 0 &&
+		!slices.ContainsFunc(round.silent, func(origin string) bool { return slices.Contains(t.senders[origin], s.Latest.Airing.Stream) })
+}
+
 // forget bounds what is kept of streams that ended long ago and have no sender.
 // Their last event shows an origin that comes back with old state that there is nothing left to end.
 func (t *tracker) forget(longEnded []*stream) {
 	slices.SortFunc(longEnded, func(a, b *stream) int { return byTime(b.Latest, a.Latest) })
 	for place, s := range longEnded {
 		s.Past, s.Settled = s.Past[max(0, len(s.Past)-1):], s.Settled[max(0, len(s.Settled)-1):]
-		if place >= maxOldEnds {
+		if s.Noticed = s.Noticed[max(0, len(s.Noticed)-1):]; place >= maxOldEnds {
 			delete(t.streams, s.Latest.Airing.Stream)
 			t.forgotten = max(t.forgotten, s.Latest.At)
 		}
@@ -195,14 +225,15 @@ func (t *tracker) noteMissing(now time.Time, s *stream, seen sighting, round sur
 	if s.Goodbye && !seen.waiting {
 		grace = stopGrace
 	}
-	offAir := round.whole || seen.silent && round.othersGone || slices.Contains(round.notLive, s.Latest.Airing.Stream)
+	certain := round.whole || t.leftForGood(s, round)
+	offAir := certain || seen.silent && round.othersGone || slices.Contains(round.notLive, s.Latest.Airing.Stream)
 	if s.offAirAt = cmp.Or(s.offAirAt, now); !offAir {
 		s.offAirAt = time.Time{}
 		return
 	}
 	// Origins that run, and have not answered, may know of later sessions. The session's own knows when and why it ended.
 	leftToItsOrigin := !s.Goodbye && slices.Contains(round.cutOff, s.Latest.Airing.Origin)
-	informed := round.whole || round.silentGone || now.Sub(s.offAirAt) >= standInDelay && !leftToItsOrigin
+	informed := certain || round.silentGone || now.Sub(s.offAirAt) >= standInDelay && !leftToItsOrigin
 	if informed && now.Sub(s.missingAt) >= grace {
 		t.change(now, s, func() { s.add(s.end(reason)) })
 	}
