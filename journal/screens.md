@@ -13,7 +13,7 @@ Owners are chosen by rendezvous among the edges that answer, so a dead owner's a
 
 **What counts.** Only a session whose viewer is connected and answers. Our clients hedge their offers and keep the first answer, so counting offers would end the very session that is kept.
 
-**Not ending the wrong one.** With a limit of 2, closing the second screen and opening a third must cost the first nothing, although the owner still remembers the second. So each report repeats the owner's last stamp, which proves that its sessions played after that moment. Only sessions that are proved to have played at one moment count against each other. That costs a round.
+**Not ending the wrong one.** With a limit of 2, closing the second screen and opening a third must cost the first nothing, although the owner still remembers the second. So each report repeats the owner's last stamp, which proves that its sessions played after that moment. Only sessions that are proved to have played at one moment count against each other. That costs a round. A session counts only until its viewer was last heard, and edges agree on an owner across cut links: [the record](bugs/screens-on-weak-evidence.md) has both.
 
 **A screen is a chain of tickets.** A ticket is bound to a certificate, whose key a client can copy. So a screen keeps at most two sessions, and the older for 25 s, which is what a move needs. Somebody who shares the key and reconnects every 25 s can therefore show twice the limit.
 

@@ -19,9 +19,10 @@ type seat struct {
 // seating is one session's hold on its seat.
 type seating struct {
 	seat       *seat
-	number     int         // of the seat, which is its turn to move if the edge dies
-	claimUntil mono.Time   // while it is awaitingSeat
-	seeksAt    mono.Time   // while it is withheld, when its backups are next asked to take it
+	number     int       // of the seat, which is its turn to move if the edge dies
+	claimUntil mono.Time // while it is awaitingSeat
+	seeksAt    mono.Time // while it is withheld, when its backups are next asked to take it
+	hearing    hearing
 	seated     atomic.Bool // it is one of the seat's holders
 	confirmed  atomic.Bool // it is one of the seat's connected holders
 	played     atomic.Bool // here or, by its ticket, elsewhere

@@ -635,6 +635,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A page's request fails a browser test that is over](route-fails-a-finished-browser-test.md)
 - [RTMP's first parameter sets overwrote newer ones](rtmp-header-overwrites-sets.md)
 - [A connection of the same encoder was closed after a cut of its origin](same-encoder-closed-after-a-cut.md)
+- [Screens were ended, refused or left to play on weak evidence](screens-on-weak-evidence.md)
 - [A packet that was too large to seal would end the process](seal-panics.md)
 - [An edge seated a viewer although it could not fetch one of its streams](seated-without-a-fetched-stream.md)
 - [Seats were miscounted](seats-miscounted.md)

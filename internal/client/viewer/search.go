@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -68,9 +69,11 @@ func (v *Viewer) post(now mono.Time, offer retry.Offer, parameter string, done f
 	// The first offer is refused whole, so that a program hears at once what it lacks. No later one may cost it what it was playing.
 	asked.local.TakesSome = len(lines.streams) > 1 && (v.admitted > 0 || v.config.Follow)
 	url := v.config.Target.url(offer.Door, v.ticket(), v.resumeAfter(now), asked.named...)
-	if parameter != "" {
-		path, query, _ := strings.Cut(url, "?")
-		url = strings.TrimSuffix(path+"?"+parameter+"&"+query, "&")
+	for _, parameter := range []string{parameter, v.waited(now)} {
+		if parameter != "" {
+			path, query, _ := strings.Cut(url, "?")
+			url = strings.TrimSuffix(path+"?"+parameter+"&"+query, "&")
+		}
 	}
 	v.posted++
 	v.driver.Request(now, url, asked.local.Offer(mediaLines), func(now mono.Time, grant *dial.Grant, err error) {
@@ -79,6 +82,14 @@ func (v *Viewer) post(now mono.Time, offer retry.Offer, parameter string, done f
 			v.current.forgetNext()
 		}
 	})
+}
+
+// waited returns the parameter by which a first offer says how long the viewer has waited for its broadcast. That tells which of an account's screens is the newest.
+func (v *Viewer) waited(now mono.Time) string {
+	if v.latest != nil || v.notLiveAt == 0 {
+		return ""
+	}
+	return "waited=" + strconv.FormatInt(now.Sub(v.notLiveAt).Milliseconds(), 10)
 }
 
 // ticket returns the one that the next offer shows.
@@ -102,6 +113,9 @@ func (v *Viewer) refused(now mono.Time, offer retry.Offer, err error) {
 	}
 	v.doors = v.doors.Learn(refusal.Doors)
 	reason := signal.Reason(refusal.Reason)
+	if reason == signal.NotLive {
+		v.notLiveAt = cmp.Or(v.notLiveAt, offer.At)
+	}
 	if refusal.Wait > 0 {
 		reason = signal.Queued
 	} else if reason == signal.Busy && refusal.Limit != "" {

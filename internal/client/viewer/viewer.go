@@ -92,8 +92,9 @@ type Viewer struct {
 	lastRefusal error
 	barred      error // why there will be no successor to current
 	doors       dial.Doors
-	latest      *session // whose ticket the next offer shows, even once it is closed
-	earlier     *session // whose ticket was shown for the latest, and so does not steer away from that one's edge
+	notLiveAt   mono.Time // when it made the first offer that was refused as not-live
+	latest      *session  // whose ticket the next offer shows, even once it is closed
+	earlier     *session  // whose ticket was shown for the latest, and so does not steer away from that one's edge
 	hasPlayed   bool
 	cursors     []cursor // one per line: the streams' video, then their audio
 	played      []played // what the frame at each of those was

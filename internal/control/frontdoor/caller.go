@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -18,14 +19,15 @@ import (
 type caller struct {
 	scope    token.Scope
 	holder   signal.Holder
-	ticket   token.Ticket // of its last session; zero if it shows none that is good
-	played   bool         // it has had a picture, in that session or an earlier one
-	stumbled bool         // it says that it has had none
-	replaces string       // that session, if the viewer still has it and wants other streams
-	prefer   string       // an edge to ask first
-	returns  bool         // it says that it has waited for its turn
-	name     string       // the same for offers that share a token and an address. It only orders those that wait
-	came     mono.Time    // when its offer reached the machine
+	ticket   token.Ticket  // of its last session; zero if it shows none that is good
+	played   bool          // it has had a picture, in that session or an earlier one
+	stumbled bool          // it says that it has had none
+	replaces string        // that session, if the viewer still has it and wants other streams
+	prefer   string        // an edge to ask first
+	returns  bool          // it says that it has waited for its turn
+	waited   time.Duration // since its player began to ask, by its own word
+	name     string        // the same for offers that share a token and an address. It only orders those that wait
+	came     mono.Time     // when its offer reached the machine
 }
 
 // identify checks a viewer's token. A bad ticket is no error: its holder is served as a newcomer.
@@ -34,6 +36,9 @@ func (d *Door) identify(r *http.Request, query url.Values) (c caller, err error)
 	c.ticket = d.config.Tokens.ReadTicket(cmp.Or(query.Get("ticket"), query.Get("avoid")), broadcast, now).MigratedTo(query.Get("from"))
 	c.played, c.prefer = c.ticket.Edge != "" && query.Get("ticket") != "", query.Get("edge")
 	c.returns, c.stumbled = query.Has("turn"), c.ticket.Edge != "" && !c.played
+	if waited, err := strconv.ParseUint(query.Get("waited"), 10, 32); err == nil && c.ticket.Screen == 0 {
+		c.waited = time.Duration(waited) * time.Millisecond
+	}
 	if c.played && query.Get("replaces") != "" {
 		c.replaces, c.prefer = query.Get("replaces"), c.ticket.Edge
 	}

@@ -158,7 +158,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		d.abandon(edge, reply.Grant.Session)
 		return errNoBetterEdge
 	}
-	ticket := token.Ticket{Broadcast: broadcast, Edge: edge, Backups: strings.Join(reply.Grant.Backups, ","), Holder: caller.holder, Screen: request.Terms.Screen, Played: token.Stay{Edge: edge, Serial: reply.Grant.Serial}}
+	ticket := token.Ticket{Broadcast: broadcast, Edge: edge, Backups: strings.Join(reply.Grant.Backups, ","), Holder: caller.holder, Screen: request.Terms.Screen, Screens: request.Terms.Screens, Played: token.Stay{Edge: edge, Serial: reply.Grant.Serial}}
 	if ticket.Home = request.Home; stillPlays(request) && d.zoneOf(edge) == caller.ticket.Home && d.zoneOf(left.Edge) != caller.ticket.Home {
 		ticket.Abroad = d.zoneOf(left.Edge)
 	}

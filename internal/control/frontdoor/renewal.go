@@ -69,7 +69,7 @@ func (d SessionService) renew(ctx context.Context, request renewRequest) (reply 
 }
 
 func (d SessionService) ticket(held holding) *token.Ticket {
-	ticket := &token.Ticket{Broadcast: held.needs.Broadcast, Holder: cmp.Or(held.narrower, held.holder), Client: held.client, Screen: held.terms.Screen}
+	ticket := &token.Ticket{Broadcast: held.needs.Broadcast, Holder: cmp.Or(held.narrower, held.holder), Client: held.client, Screen: held.terms.Screen, Screens: held.terms.Screens}
 	if held.offer != 0 {
 		ticket.Played = token.Stay{Edge: d.Name, Serial: held.offer}
 	}

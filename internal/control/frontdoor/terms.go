@@ -35,20 +35,23 @@ func knowsTerms(edge fleet.Member) bool { return edge.Protocol.Newest >= protoco
 func uniqueNow() int64 { return time.Now().UnixNano() + rand.Int64N(int64(time.Microsecond)) }
 
 // terms returns those of the session that a caller asks for. It stays the screen that its ticket names.
+// A new screen is as old as its player says, since those that wait for a broadcast come in any order. A false claim only has it ended first.
 func (c caller) terms() signal.Terms {
 	terms := c.scope.Terms
 	if terms.Limit() {
 		terms.Opened = uniqueNow()
 	}
 	if terms.Screens > 0 {
-		terms.Screen = cmp.Or(c.screen(), terms.Opened)
+		terms.Screen = cmp.Or(c.screen(), terms.Opened-int64(c.waited))
 	}
 	return terms
 }
 
 // screen returns the one that the caller has been, or zero. A ticket that has outlasted its secret names no holder.
+// A token for more screens makes it a new one, so that it can come back after it was ended, and gives the account's limit.
 func (c caller) screen() int64 {
-	if cmp.Or(c.ticket.Holder.Name, c.holder.Name) != c.holder.Name {
+	raised := c.ticket.Screens > 0 && c.scope.Terms.Screens > c.ticket.Screens && c.replaces == ""
+	if raised || cmp.Or(c.ticket.Holder.Name, c.holder.Name) != c.holder.Name {
 		return 0
 	}
 	return c.ticket.Screen

@@ -35,7 +35,10 @@ type stamp struct {
 // report is all that an edge plays of one owner's accounts.
 type report struct {
 	Sessions []session
-	After    stamp // of the owner's last reply. The sessions were playing later than that
+	After    stamp // of the owner's last reply
+	// Heard says, for each session, how long after that reply came its viewer was last heard, which may be negative. Release 0.8.0 gives none.
+	Heard  []time.Duration `codec:",omitempty"`
+	Missed []uint64        `codec:",omitempty"` // the seeds of the owners that the edge has passed over
 }
 
 // verdicts answers a report. It names sessions by their places in that.
@@ -43,6 +46,8 @@ type verdicts struct {
 	Stamp  stamp
 	Excess []int // their accounts have enough newer screens
 	Spare  []int // their screens have newer sessions
+	// Missed are the seeds of the owners that any edge has lately passed over.
+	Missed []uint64 `codec:",omitempty"`
 }
 
 type verdict uint8
@@ -70,6 +75,7 @@ type ledger struct {
 	id       uint64
 	accounts map[uint64]*account
 	ended    *endings
+	missed   misses
 	sweptAt  mono.Time
 }
 
@@ -80,10 +86,15 @@ func (l *ledger) take(now mono.Time, r report) verdicts {
 	for i, s := range r.Sessions {
 		entries[i] = l.note(now, s)
 		if r.After.Owner == l.id {
-			entries[i].until = max(entries[i].until, r.After.At)
+			heard := r.After.At
+			if i < len(r.Heard) {
+				heard = min(heard.Add(r.Heard[i]), now)
+			}
+			entries[i].until = max(entries[i].until, heard)
 		}
 	}
-	reply := verdicts{Stamp: stamp{l.id, now}}
+	l.missed.note(now, r.Missed)
+	reply := verdicts{Stamp: stamp{l.id, now}, Missed: slices.Collect(maps.Keys(l.missed))}
 	for i, e := range entries {
 		if a := l.accounts[e.Account]; len(a.entries) > 1 && now.Sub(a.judgedAt) >= min(time.Duration(len(a.entries))*judgePause, reportEvery) {
 			a.judgedAt = now
@@ -128,7 +139,7 @@ func (l *ledger) sweep(now mono.Time) {
 	})
 }
 
-// judge counts only sessions that are proved to have played at one moment. So a screen that has just been closed, or whose edge has died, ends no other.
+// judge counts only sessions that are proved to have played at one moment. So a screen that has just been closed or killed, or whose edge has died, ends no other.
 // The newest screen's token gives the limit, since that is the site's latest word.
 func (l *ledger) judge(now mono.Time, a *account) {
 	together, moment := a.busiest()

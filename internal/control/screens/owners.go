@@ -4,10 +4,11 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"slices"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
-	"spillway.example/spillway/internal/control/protocol"
 )
 
 // mostOwners bounds the calls that an edge makes in a round, whatever the fleet's size.
@@ -20,12 +21,28 @@ type owner struct {
 
 	called, failed bool // a call is under way; the last one failed
 	last           stamp
+	lastAt         mono.Time // when that came
+}
+
+// misses says when each of some owners, by its seed, was last said to have been passed over.
+type misses map[uint64]mono.Time
+
+// note adds some, and forgets those that nobody repeats.
+func (m *misses) note(now mono.Time, seeds []uint64) {
+	if *m == nil {
+		*m = misses{}
+	}
+	maps.DeleteFunc(*m, func(_ uint64, at mono.Time) bool { return now.Sub(at) > forgetAfter })
+	for _, seed := range seeds {
+		(*m)[seed] = now
+	}
 }
 
 // candidates is the edges that can own accounts, in an order on which all nodes agree.
 type candidates struct {
-	view *fleet.View
-	all  []*owner
+	view   *fleet.View
+	all    []*owner
+	missed misses // by other edges, as the owners tell
 }
 
 // follow includes the edges that gossip has lost, since only a call shows whether one is gone.
@@ -39,7 +56,7 @@ func (c *candidates) follow(view *fleet.View) {
 	}
 	c.view, c.all = view, nil
 	for _, member := range view.WithRole(fleet.Edge) {
-		if !member.Drained && member.Protocol.Newest >= protocol.Terms {
+		if !member.Drained {
 			sum := sha256.Sum256([]byte(member.Alias()))
 			seed := binary.BigEndian.Uint64(sum[:])
 			c.all = append(c.all, cmp.Or(known[seed], &owner{name: member.Alias(), seed: seed}))
@@ -63,6 +80,19 @@ func (c *candidates) choose() (owners, failed []*owner) {
 		}
 	}
 	return owners, failed
+}
+
+// passedOver returns the seeds of those first candidates that are not among this round's owners, and the others that no edge has passed over.
+// All edges agree on the second, even where cut links leave each with other owners.
+func (c *candidates) passedOver(owners []*owner) (missed []uint64, common []*owner) {
+	for _, o := range c.all[:min(len(c.all), mostOwners)] {
+		if !slices.Contains(owners, o) {
+			missed = append(missed, o.seed)
+		} else if _, found := c.missed[o.seed]; !found {
+			common = append(common, o)
+		}
+	}
+	return missed, common
 }
 
 // ownerOf returns the place of an account's owner. It hashes by rendezvous, so an owner that comes or goes moves only its own accounts.

@@ -2,7 +2,8 @@
 //
 // A screen is a viewer's chain of sessions, tied together by its tickets. Each account has one owner among the edges, by a hash of its name.
 // Every edge tells each owner again and again what it plays of that owner's accounts, and ends what the reply names. So no join waits for an
-// owner, an owner keeps nothing that the next round would not restore, and each side of a split has owners of its own. See journal/screens.md.
+// owner, an owner keeps nothing that the next round would not restore, and each side of a split has owners of its own.
+// While some edge cannot call an account's owner, all also tell the first owner that they can all call. See journal/screens.md.
 package screens
 
 import (
@@ -31,8 +32,8 @@ var ErrEnded error = signal.Refuse(signal.TooManyScreens, "the account is playin
 
 // Edge is what the service needs of its node's edge.
 type Edge interface {
-	// Plays reports whether a session's viewer is connected and answers, and whether the edge still has the session at all.
-	Plays(session string) (plays, lives bool)
+	// Plays returns when a session's viewer was last heard, or zero unless it may be sent media, and whether the edge still has the session at all.
+	Plays(session string) (heard mono.Time, lives bool)
 	// EndFor ends a session for the reason of a refusal.
 	EndFor(session string, reason signal.Reason)
 }
@@ -63,6 +64,11 @@ type answer struct {
 	report   report
 	verdicts verdicts
 	err      error
+}
+
+func (a *answer) add(id string, one session, heard mono.Time) {
+	a.ids, a.report.Sessions = append(a.ids, id), append(a.report.Sessions, one)
+	a.report.Heard = append(a.report.Heard, heard.Sub(a.owner.lastAt))
 }
 
 // New returns a service that answers other nodes. It reports nothing until Run is called.
@@ -144,18 +150,26 @@ func (s *Service) takeChanges() {
 func (s *Service) report(ctx context.Context) {
 	s.candidates.follow(s.peers.Members())
 	owners, failed := s.candidates.choose()
-	calls := make([]answer, len(owners)+len(failed))
+	missed, common := s.candidates.passedOver(owners)
+	calls := map[*owner]*answer{}
+	for _, o := range append(owners, failed...) {
+		calls[o] = &answer{owner: o, report: report{After: o.last, Missed: missed}}
+	}
 	maps.DeleteFunc(s.sessions, func(id string, one session) bool {
-		plays, lives := s.edge.Plays(id)
-		if plays && len(owners) > 0 {
-			call := &calls[ownerOf(one.Account, owners)]
-			call.ids, call.report.Sessions = append(call.ids, id), append(call.report.Sessions, one)
+		heard, lives := s.edge.Plays(id)
+		if heard != 0 && len(owners) > 0 {
+			own := owners[ownerOf(one.Account, owners)]
+			if calls[own].add(id, one, heard); len(common) > 0 && len(common) < len(owners) {
+				if shared := common[ownerOf(one.Account, common)]; shared != own {
+					calls[shared].add(id, one, heard)
+				}
+			}
 		}
 		return !lives
 	})
-	for i, o := range append(owners, failed...) {
-		call := calls[i]
-		call.owner, call.report.After, o.called = o, o.last, true
+	for _, o := range append(owners, failed...) {
+		call := *calls[o]
+		o.called = true
 		go func() {
 			within, cancel := context.WithTimeout(ctx, s.peers.Timeout(o.name))
 			defer cancel()
@@ -173,7 +187,8 @@ func (s *Service) obey(a answer) {
 	if a.owner.called, a.owner.failed = false, a.err != nil; a.owner.failed {
 		return
 	}
-	a.owner.last = a.verdicts.Stamp
+	a.owner.last, a.owner.lastAt = a.verdicts.Stamp, mono.Now()
+	s.candidates.missed.note(a.owner.lastAt, a.verdicts.Missed)
 	for _, i := range a.verdicts.Excess {
 		s.mu.Lock()
 		s.ended.add(mono.Now(), screenID{a.report.Sessions[i].Account, a.report.Sessions[i].Screen})

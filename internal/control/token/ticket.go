@@ -37,6 +37,7 @@ type Ticket struct {
 	Home      string        `json:"home,omitempty"`                       // the zone to which the viewer is to return
 	Abroad    string        `json:"abroad,omitempty"`                     // the zone from which this session has brought it back
 	Screen    int64         `json:"screen,omitempty" codec:",omitempty"`  // as in signal.Terms
+	Screens   int           `json:"screens,omitempty" codec:",omitempty"` // that its token allowed
 	Relayed   bool          `json:"relayed,omitempty" codec:",omitempty"` // the viewer has been told of its door's TURN server
 
 	justTried bool // it was read within retryAfter of its issue

@@ -34,6 +34,7 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r
  * @property {string} [replaces] that session's id, to keep its seat
  * @property {boolean} [stalled] that session's video has stalled, and the door is to decide whether another edge would do better
  * @property {string} [edge] the one to try first
+ * @property {number} [waited] for the broadcast to start, in ms, which tells which of an account's screens is the newest
  * @property {number} [playoutDelay] in ms, if the site fixes it
  */
 
@@ -48,7 +49,7 @@ function ageOf(last) {
  * @param {StreamChoice[]} choices
  * @param {Placement} placement
  */
-export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, stalled, edge, playoutDelay }) {
+export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, stalled, edge, waited, playoutDelay }) {
   const query = new URLSearchParams({
     streams: choices.map((choice) => choice.name).join(),
     layer: choices.map((choice) => choice.layer).join(),
@@ -67,6 +68,7 @@ export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, s
   if (from) query.set('from', from);
   if (replaces) query.set('replaces', replaces);
   if (stalled) query.set('stalled', '1');
+  if (waited) query.set('waited', String(waited));
   if (playoutDelay !== undefined) query.set('playout-delay', `${playoutDelay}ms`);
   return `/whep/${encodeURIComponent(broadcast)}?${query}`;
 }

@@ -272,7 +272,7 @@ export class Viewer extends EventTarget {
       (!stalled || !!old?.progress.stalled(performance.now()));
     try {
       const { broadcast, edge, playoutDelay } = this.#options;
-      await session.request(broadcast, { ...(old?.placementOfNext(moving, this.#played) ?? { edge }), stalled, playoutDelay }, { wanted, refused: (refusal) => stalled || this.#refused(refusal) });
+      await session.request(broadcast, { ...(old?.placementOfNext(moving, this.#played) ?? { edge, waited: this.#wait.forStart(askedAt) }), stalled, playoutDelay }, { wanted, refused: (refusal) => stalled || this.#refused(refusal) });
       this.#wait.answer(performance.now());
       const mayWake = cause === 'lost' && old?.connection.heard && !old.connection.ended;
       // Connecting takes at least as long as the offer did.

@@ -8,6 +8,18 @@ export class Wait {
   #answered = false;
   /** Whether the network failed the last request outright. */
   #unrouted = false;
+  #openedAt = performance.now();
+  #notLive = false;
+  #forStartMs = 0;
+
+  /**
+   * Returns how long the viewer waited for its broadcast to start, in ms. Later offers repeat that, since each new URL costs a preflight.
+   * @param {number} now ms
+   */
+  forStart(now) {
+    if (this.#notLive) this.#forStartMs = Math.round(now - this.#openedAt);
+    return this.#forStartMs;
+  }
 
   /** @param {number} now ms */
   begin(now) {
@@ -29,6 +41,7 @@ export class Wait {
    * @param {Refusal} refusal
    */
   refuse(refusal) {
+    this.#notLive = refusal.reason === 'not-live';
     if (refusal.reason === 'unreachable') this.#unrouted = refusal.unrouted;
     else this.end();
   }
