@@ -160,6 +160,8 @@ type Lease struct {
 type Succession struct {
 	Pact  lease.Pact
 	Panel []Arbiter
+	// Margin is the greater of the two pacts'. A backup that leaves the succession to the other must outwait that one's term.
+	Margin time.Duration `codec:",omitempty"`
 }
 
 // Proposal asks a backup whether it could serve a session now, and to keep a seat for it.

@@ -15,11 +15,12 @@ import (
 
 // outbox is what waits for the next call to a peer, besides the renewal of a pact.
 type outbox struct {
-	begun     []*introduction
-	ended     []message.HoldID
-	aborted   []message.HoldID
-	proposals []*proposal // kept while they are wanted
-	transfers []transfer  // kept until they are confirmed
+	introduces bool // the last call has carried introductions
+	begun      []*introduction
+	ended      []message.HoldID
+	aborted    []message.HoldID
+	proposals  []*proposal // kept while they are wanted
+	transfers  []transfer  // kept until they are confirmed
 }
 
 // transfer is a Transfer on its way to a backup.
@@ -93,8 +94,12 @@ func (o *Owner) Call(now mono.Time, to *peer.Peer, request *message.Request) Cal
 	})
 	c := Call{
 		to: p, process: p.Process, at: now, run: o.loop.Clock.Now(), pact: p.pact,
-		begun: message.Take(&p.begun, message.MaxBatch), asked: p.dueProposals(now), transfers: min(len(p.transfers), message.MaxBatch),
+		asked: p.dueProposals(now), transfers: min(len(p.transfers), message.MaxBatch),
 	}
+	if !p.owesRenewal() {
+		c.begun = message.Take(&p.begun, message.MaxBatch)
+	}
+	p.introduces = len(c.begun) > 0
 	request.Aborted, request.Ended = message.Take(&p.aborted, message.MaxNews), message.Take(&p.ended, message.MaxNews)
 	for _, b := range c.begun {
 		request.Begun, p.newsUntil = append(request.Begun, b.Introduction), now.Add(budget.NewsTime)
@@ -115,6 +120,9 @@ func (o *Owner) Call(now mono.Time, to *peer.Peer, request *message.Request) Cal
 	}
 	return c
 }
+
+// owesRenewal reports whether the next call is to carry no introductions, because the last one did and was late. A term must outlast both.
+func (p *backupPeer) owesRenewal() bool { return p.pact != nil && p.introduces && p.Late() }
 
 // Answered takes the call's reply, after the peer has.
 func (c *Call) Answered(now mono.Time, reply *message.Reply) {

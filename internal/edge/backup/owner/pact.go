@@ -206,7 +206,7 @@ func (p *backupPeer) renewalAnswered(c *Call, reply *message.Reply) {
 func (t *pact) successionWith(second *pact) message.Packed[message.Succession] {
 	known, ok := t.successions.Load(second.id)
 	if !ok {
-		succession := &message.Succession{Pact: lease.Succession(t.id, second.id), Panel: t.arbiters}
+		succession := &message.Succession{Pact: lease.Succession(t.id, second.id), Panel: t.arbiters, Margin: max(t.margin, second.margin)}
 		if second.outlivesZone && !t.outlivesZone {
 			succession.Panel = second.arbiters
 		}

@@ -57,6 +57,9 @@ func (p *Peer) Recovers(now mono.Time) bool {
 	return p.record.rests && p.record.promptCalls > 0 && now >= p.record.restUntil
 }
 
+// Late reports whether the latest call was.
+func (p *Peer) Late() bool { return p.record.promptCalls == 0 }
+
 // LateSince reports whether two calls to the peer have been late after some time. One may only have lost a packet.
 func (p *Peer) LateSince(at mono.Time) bool {
 	return p.record.lateAt[1] != 0 && p.record.lateAt[1] > at

@@ -22,6 +22,7 @@ type contest struct {
 	wonAt      loop.RunTime
 	margin     time.Duration // of that pact's term
 	patience   time.Duration // for which the succession is left to the other backup
+	otherLater time.Duration // what a longer term of that one's adds to that
 	succession message.Packed[message.Succession]
 	replicas   []*replica
 
@@ -49,6 +50,9 @@ func (b *Backup) inherit(o *ownerState, won lease.Inheritance) {
 				}
 			} else if incomplete {
 				c.patience = 2 * budget.SecondPatience
+			}
+			if s := new(message.Succession); c.patience > 0 && c.succession.Unpack(s) == nil {
+				c.otherLater = max(s.Margin-c.margin, 0)
 			}
 			bySuccession[key], b.contests = c, append(b.contests, c)
 		}
@@ -106,7 +110,7 @@ func (b *Backup) Contest(now mono.Time) (takeovers []*Takeover, next mono.Time) 
 
 // pressContest claims a succession if that is due. It returns the winner if that is known, and when to call it again.
 func (b *Backup) pressContest(now mono.Time, c *contest) (winner lease.Process, next mono.Time) {
-	switch due := b.loop.Clock.After(c.wonAt, c.patience); {
+	switch due := b.loop.Clock.After(c.wonAt, c.patience+c.otherLater); {
 	case len(c.succession.Bytes()) == 0:
 		return b.config.Process, mono.Never
 	case c.patience > 0 && now < due && c.panel == nil:
