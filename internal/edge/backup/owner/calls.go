@@ -18,6 +18,7 @@ type outbox struct {
 	introduces bool // the last call has carried introductions
 	begun      []*introduction
 	ended      []message.HoldID
+	doubted    []*bond // of lost pacts; kept until they are settled
 	aborted    []message.HoldID
 	proposals  []*proposal // kept while they are wanted
 	transfers  []transfer  // kept until they are confirmed
@@ -63,7 +64,7 @@ type Demand struct {
 func (o *Owner) Demand(to *peer.Peer, calledAt mono.Time) Demand {
 	p := o.backups[to.Index]
 	d := Demand{InPact: p.pact != nil, ExpectsNews: calledAt < p.newsUntil || p.Recovers(calledAt), ProposeAt: p.proposeAt(calledAt)}
-	d.Urgent = len(p.begun) > 0 || len(p.aborted) > 0 || len(p.transfers) > 0 || d.InPact && p.pact.urgent()
+	d.Urgent = len(p.begun) > 0 || len(p.aborted) > 0 || len(p.doubted) > 0 || len(p.transfers) > 0 || d.InPact && p.pact.urgent()
 	d.Awaited = !d.Urgent && d.InPact && p.pact.awaited()
 	return d
 }
@@ -77,6 +78,7 @@ type Call struct {
 	pact    *pact
 	begun   []*introduction
 	asked   []*proposal
+	doubted []*bond
 
 	transfers, leases int // how many it carries
 }
@@ -101,6 +103,7 @@ func (o *Owner) Call(now mono.Time, to *peer.Peer, request *message.Request) Cal
 	}
 	p.introduces = len(c.begun) > 0
 	request.Aborted, request.Ended = message.Take(&p.aborted, message.MaxNews), message.Take(&p.ended, message.MaxNews)
+	c.doubted = p.askAboutDoubts(request)
 	for _, b := range c.begun {
 		request.Begun, p.newsUntil = append(request.Begun, b.Introduction), now.Add(budget.NewsTime)
 		if p.distant() {
@@ -132,6 +135,8 @@ func (c *Call) Answered(now mono.Time, reply *message.Reply) {
 	}
 	if reply.Process != c.process {
 		p.ended, p.transfers = nil, nil // they were for its predecessor
+	} else {
+		p.settleDoubts(c.doubted, reply)
 	}
 	message.Take(&p.transfers, c.transfers)
 	p.room.Store(int64(reply.Condition.Room - len(p.transfers)))

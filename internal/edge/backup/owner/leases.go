@@ -263,6 +263,7 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 // withdraw tells a backup that it must not take the session over.
 func (l *leases) withdraw(r lease.Rank, receipt *Receipt) {
 	b, terms := l.bonds[r], l.packets.Withdraw(r)
+	b.withdrawn.Store(true)
 	last := &message.Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Withdrawn: true}
 	l.send(ask{bond: b, lease: last, terms: &terms, urgent: receipt == nil}, receipt)
 }

@@ -58,8 +58,12 @@ type bond struct {
 	// The Owner writes these, and the session's shard reads them.
 	granted atomic.Pointer[lease.Terms] // of the latest lease that has been
 	spent   atomic.Bool                 // the backup will never take the session over
+	taken   atomic.Bool                 // it has won the pact, and has the session unless the bond is spent
+
+	withdrawn atomic.Bool // the shard has asked for that
 
 	// These belong to the shard.
+	lostAt      mono.Time    // when it first found the pact lost
 	asked, read *lease.Terms // of the latest lease, and of the latest whose grant it has seen
 	unwitnessed uint64       // the number of the latest lease that allows no appeal
 	unflagged   uint64       // and of the latest that does not have the flag read
@@ -89,6 +93,15 @@ func (p *backupPeer) tendPact(now mono.Time) mono.Time {
 	if t == nil {
 		return mono.Never
 	}
+	if t.takeMail(); t.size() > 0 || now < p.handshakesUntil {
+		t.usedAt = now
+	}
+	// A panel that has lost a node, or has given some of its votes, might not decide the next failure.
+	t.ending = t.ending || t.panel.Worn(now, t.id) || t.panel.Claimed() || !p.Condition.Willing || now.Sub(t.usedAt) > budget.EmptyLimit
+	return min(next, now.NextBeat(lease.RenewInterval))
+}
+
+func (t *pact) takeMail() {
 	for _, a := range t.mail.Take() {
 		if a.lease != nil {
 			t.asks, t.bonds[a.bond.hold] = append(t.asks, a), a.bond
@@ -96,12 +109,6 @@ func (p *backupPeer) tendPact(now mono.Time) mono.Time {
 			delete(t.bonds, a.bond.hold)
 		}
 	}
-	if t.size() > 0 || now < p.handshakesUntil {
-		t.usedAt = now
-	}
-	// A panel that has lost a node, or has given some of its votes, might not decide the next failure.
-	t.ending = t.ending || t.panel.Worn(now, t.id) || t.panel.Claimed() || !p.Condition.Willing || now.Sub(t.usedAt) > budget.EmptyLimit
-	return min(next, now.NextBeat(lease.RenewInterval))
 }
 
 // defendPact claims the open pact if the backup is silent, and closes it once it is decided. It returns when it next has something to do.
@@ -117,6 +124,8 @@ func (p *backupPeer) defendPact(now mono.Time) mono.Time {
 		p.side.Forfeit()
 	}
 	if p.side.State() == lease.Lost {
+		t.takeMail()
+		p.doubt(t)
 		o.config.Log.Warn("this edge was out of reach, and leaves some sessions to their backup", "backup", p.Name, "sessions", t.size())
 	}
 	if p.side.State() != lease.Open {

@@ -3,6 +3,7 @@ package standby
 import (
 	"cmp"
 	"net/netip"
+	"sync/atomic"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/message"
@@ -24,7 +25,27 @@ type replica struct {
 	paths         []udp.Ends     // on which it has heard the viewer
 	connected     bool           // the viewer is known to have finished its handshake
 	expectedAfter uint64         // the serial of the request after which its owner's zone fell silent, once room is being made for it
+	fate          atomic.Int32   // once it has been won
 	lapsed        bool           // its standby has closed
+}
+
+// The fates of a replica that has been won. The first to be chosen holds.
+const (
+	undecided int32 = iota
+	used            // the edge may send on the session, or has passed it on
+	givenBack       // it has done neither and never will, which the last owner is told
+)
+
+// decide reports whether the replica's fate is the given one, after choosing that if it may. Any goroutine may call it.
+func (r *replica) decide(fate int32) bool {
+	return r.fate.CompareAndSwap(undecided, fate) || r.fate.Load() == fate
+}
+
+// giveBack spends the hold of a replica that has been won, unless it has been used. An owner that is alive can then go on.
+func (r *replica) giveBack() {
+	if r.fate.CompareAndSwap(undecided, givenBack) {
+		r.owner.spent = append(r.owner.spent, r.id)
+	}
 }
 
 // Reached implements transport.StandbyWatcher.

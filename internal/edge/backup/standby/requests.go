@@ -47,6 +47,8 @@ func (b *Backup) StandBy(request *message.Request, reply *message.Reply) {
 		if r := b.replica(hold); r != nil {
 			b.drop(r)
 			r.standby.Close()
+		} else if r := b.arriving[hold.Session]; r != nil && r.id == hold {
+			r.giveBack()
 		}
 	}
 }

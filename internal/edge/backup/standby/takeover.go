@@ -150,6 +150,10 @@ func (t *Takeover) seat() error {
 	if err := t.readFlag(mono.Now()); err != nil {
 		return err
 	}
+	if !r.decide(used) {
+		r.standby.Close()
+		return ErrOwnerGoesOn
+	}
 	if m.Viewing == nil {
 		if m.Viewing, m.Secrets = new(message.Viewing), r.latest.Secrets; r.latest.Terms != nil {
 			m.Terms = *r.latest.Terms
@@ -176,7 +180,7 @@ func (t *Takeover) PassOn(refusal error) bool {
 		return false
 	}
 	taker, ok := m.Arrival.Taker()
-	if !ok || (m.OnProbation || r.latest.FlagWindow != 0) && !taker.HeedsProbation() || t.passOnUntil == 0 && mono.Now().Sub(m.StoppedAt) < budget.TurnWait && r.backup.edge.Condition().Room > 0 || !taker.Promises(mono.Now()) {
+	if !ok || (m.OnProbation || r.latest.FlagWindow != 0) && !taker.HeedsProbation() || t.passOnUntil == 0 && mono.Now().Sub(m.StoppedAt) < budget.TurnWait && r.backup.edge.Condition().Room > 0 || !taker.Promises(mono.Now()) || !r.decide(used) {
 		return false
 	}
 	r.standby.Close()
@@ -189,7 +193,7 @@ func (t *Takeover) End() {
 	b, r := t.replica.backup, t.replica
 	t.migration.Arrival.End()
 	b.loop.Post(func() {
-		if b.arriving[r.id.Session] == r {
+		if r.giveBack(); b.arriving[r.id.Session] == r {
 			delete(b.arriving, r.id.Session)
 		}
 	})
