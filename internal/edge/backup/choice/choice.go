@@ -20,6 +20,8 @@ type Policy interface {
 	AwaitsFirstCalls() bool
 	// AwaitsZones reports whether that is all that keeps a session from having a backup in another zone.
 	AwaitsZones() bool
+	// MissesZone reports whether a whole zone of edges has fallen silent, and may wake.
+	MissesZone() bool
 	// Alone reports whether the loss of this edge's zone would only be the loss of this edge.
 	Alone() bool
 

@@ -55,6 +55,17 @@ func (c *Ring) setZones(members, followers []peer.Member) {
 	c.foreign = slices.DeleteFunc(slices.Clone(followers), func(m peer.Member) bool { return m.Zone == c.Self.Zone })
 }
 
+// MissesZone implements Policy.
+func (c *Ring) MissesZone() bool {
+	return slices.ContainsFunc(c.zones, func(z *zone) bool {
+		edges := 0
+		for _, m := range z.members {
+			edges += rank(m.Edge)
+		}
+		return edges > 1 && len(z.arbiters) == 0 && z.name != c.Self.Zone && c.Peers.Find(z.members[0].Name).Silent()
+	})
+}
+
 // Alone implements Policy.
 func (c *Ring) Alone() bool { return c.alone }
 

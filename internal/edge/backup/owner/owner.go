@@ -65,8 +65,9 @@ func (o *Owner) Step(now mono.Time) mono.Time {
 }
 
 // SetCondition takes the edge's own. If it drains, its sessions need their backups at once.
+// An edge that misses a zone counts as busy: it carries that zone's viewers, and all its sessions need work when the zone wakes.
 func (o *Owner) SetCondition(now mono.Time, c message.Condition) {
-	if o.draining = !c.Willing; c.Busy {
+	if o.draining = !c.Willing; c.Busy || o.choice.MissesZone() {
 		o.busyAt = now
 	}
 }
