@@ -20,10 +20,13 @@ type record struct {
 	rests       bool
 }
 
-// noteCall takes the outcome of one.
-func (r *record) noteCall(now mono.Time, prompt bool) {
+// noteCall takes the outcome of one, and whether the one before has failed. An outage counts as one late call, however long it lasts.
+func (r *record) noteCall(now mono.Time, prompt, wasDown bool) {
 	if r.promptCalls++; !prompt {
-		r.promptCalls, r.lateAt = 0, [...]mono.Time{now, r.lateAt[0]}
+		r.promptCalls = 0
+	}
+	if !prompt && !wasDown {
+		r.lateAt = [...]mono.Time{now, r.lateAt[0]}
 	}
 	r.rests = r.rests && (now < r.restUntil || r.promptCalls < budget.PromptCalls)
 }

@@ -82,6 +82,16 @@ func TestALongerRouteIsNoQueue(t *testing.T) {
 	}
 }
 
+func TestAnOutageIsOneLateCall(t *testing.T) {
+	c := newCalled(false, time.Millisecond)
+	for range 5 {
+		c.Failed(c.now, false)
+	}
+	if c.answerFor(1, 400*time.Millisecond); c.LateSince(mono.Start) {
+		t.Error("its calls seem late")
+	}
+}
+
 func TestOneLateCallOrTheCallersOwnStallIsNoRisk(t *testing.T) {
 	c := newCalled(false, time.Millisecond)
 	for range 5 {
