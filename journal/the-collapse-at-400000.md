@@ -8,3 +8,38 @@ Does breadth still collapse once backups are spread, failed pacts rest, the term
 
 One machine holds 2% of that audience, and the collapse began only when real edges were short of processor time at 5,000 viewers each. So this needs 80 machines with an edge each, which is the smallest fleet on which it was seen.
 The build runs once, with seed 1 and the scenario unchanged. `spillway-lab fit` leaves out machines that lose over 5%, and none is left out afterwards.
+
+## The answer
+
+**It no longer collapses, and it does not pass.** The machines were of processor family 25. `fit` left out 29 of 115, so the run had 340,000 viewers on 68 edges. Eight shards lagged, one of them by 2.4 s, so the run is void. It is one run, and no other build ran on these machines.
+The build was bc1426e7 with the two commits that put renewals first and that end groups by chance. The first two columns are earlier single runs on faster machines, of family 26.
+
+| | 1483a7da | 46529776 | This run |
+|---|---|---|---|
+| Viewers | 400,000 | 400,000 | 340,000 |
+| Clean | 96.07% | 0.50% | 91.78% |
+| Refused | 0 | 244,709 | 0 |
+| Moves from edges that no fault struck | 5,450 | 298,192 | 900 |
+| Most offers in a second, after the last arrival | | 550,252 | 1,340 |
+| The most sessions that one edge backed up, over the mean | 1.05 | About 2.4 | 1.28 |
+| Keyframe requests at the senders | 72 | 157 | 29 |
+| Gap when an edge dies, p99 (limit 2.5 s) | 1.9 s | 54.4 s | 3.09 s |
+| Gap when the origin dies, p99 | | 2.34 s | 1.80 s |
+| First frame in the surge, p99 (limit 1 s) | | 36.4 s | 1.23 s |
+| Violations of P1; P2 | 1,410; 0 | 37,154; 24 | 32; 0 |
+| Violations of P4; P5; P6; P7 | | | 92; 227; 4,572; 66 |
+
+Every flaw now has its kind: 4 holes, 27 broken chains and 1 damaged frame, all on witnesses' wires. None was at a decoder, and none was a repeat or a reused index. The first three follow one hole of four packets. Whether the network or an edge lost those is not shown.
+
+### What is left
+
+25,458 viewers were not clean because they froze.
+
+| Viewers | What happened | Whose doing |
+|---|---|---|
+| 9,112 | They froze within one session, at three edges or on the machine of one of those. Two of those machines lost up to 5.6 and 3.4 of their 8 cores to their hosts. All 2,758 spells of running over 3 s late were on the first, which also dropped 51,000 packets | Mostly the hosts'. The third edge was not traced |
+| 8,707 | They had one gap when their edge failed, and a second of just over 1 s when the origin died. The new sender's keyframe left at 121.4 s, and most pictures came at 121.9 to 122.3 s | Ours |
+| About 4,600 | They froze within one session at other edges, most of them in the loss burst or after a migration | Not traced |
+| 262 | They had no video for the rest of the run. About 160 were of the eight edges that fell silent, and 69 of one edge that no fault had struck | Ours |
+
+The rows overlap a little, and do not cover everybody. No change was run by itself at this size. The records of the bugs give what each gained in the simulation.
