@@ -46,6 +46,9 @@ func (n *Node) Drain() <-chan struct{} {
 			leaving.Go(func() { n.revocations.Leave(ctx) })
 			err := n.drainRoles(ctx)
 			if n.packager != nil {
+				if n.origin != nil {
+					n.packager.AwaitEnds(ctx)
+				}
 				err = errors.Join(err, n.packager.Drain(ctx))
 			}
 			n.handOverCounts()

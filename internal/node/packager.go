@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -21,6 +23,9 @@ import (
 	"spillway.example/spillway/internal/packager/bucket"
 	"spillway.example/spillway/internal/packager/recording"
 )
+
+// spoolPrefix begins the names of the spools in a state directory.
+const spoolPrefix = "spool-"
 
 func (p *plan) checkPackager() (err error) {
 	switch packages := p.has(fleet.Packager); {
@@ -66,6 +71,14 @@ func (n *Node) newPackager() (err error) {
 			return fmt.Errorf("--record: %w", err)
 		}
 	}
+	if state := n.plan.statePath("."); state != "" {
+		entries, _ := os.ReadDir(state) // the node reports a state directory that fails
+		for _, entry := range entries {
+			if path := filepath.Join(state, entry.Name()); strings.HasPrefix(entry.Name(), spoolPrefix) && path != config.Record {
+				config.OtherSpools = append(config.OtherSpools, path)
+			}
+		}
+	}
 	if n.plan.FFmpeg != "" {
 		if config.FFmpeg, err = ffmpeg.Find(context.Background(), n.plan.FFmpeg, "aac"); err != nil {
 			n.log.Warn("HLS will have no AAC audio, which older devices need", "error", err)
@@ -85,7 +98,7 @@ func (n *Node) recordToBucket(config *packager.Config) error {
 	if err != nil {
 		return err
 	}
-	config.Store, config.Record = store, n.plan.statePath(fmt.Sprintf("spool-%.4x", sha256.Sum256([]byte(store.String()))))
+	config.Store, config.Record = store, n.plan.statePath(fmt.Sprintf("%s%.4x", spoolPrefix, sha256.Sum256([]byte(store.String()))))
 	if config.Record == "" {
 		return errors.New("a bucket needs --state-dir for its spool")
 	}

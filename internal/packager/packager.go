@@ -5,7 +5,6 @@ package packager
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -38,6 +37,8 @@ type Config struct {
 	Announce func(context.Context, recording.Whole) error
 	// HasStopped, if set, reports whether the origins have ended a stream at its goodbye. Its recording is then whole, even if the tree is in doubt.
 	HasStopped func(media.StreamID) bool
+	// OtherSpools are the directories that earlier runs have used for other stores.
+	OtherSpools []string
 	// RecordOnly has patterns, as for path.Match, of the broadcasts to record. Without any, all are.
 	RecordOnly []string
 	RecordFor  time.Duration // after which a segment is deleted; zero for never
@@ -77,9 +78,10 @@ type Packager struct {
 	absences  absences
 	held      heldWork
 	orders    atomic.Pointer[map[string][]Order]
-	started   atomic.Bool   // it has its tree
-	accounted atomic.Bool   // it has been told of what was on air before it started
-	drawing   chan struct{} // full while a picture is being made
+	stranded  atomic.Pointer[[]recording.Stranded] // those of the other spools that have segments
+	started   atomic.Bool                          // it has its tree
+	accounted atomic.Bool                          // it has been told of what was on air before it started
+	drawing   chan struct{}                        // full while a picture is being made
 
 	inbox    mailbox.Box[func()]
 	room     inboxLimit
@@ -110,6 +112,12 @@ func New(config Config) (p *Packager, err error) {
 		p.archive = newArchive(config.Log)
 		p.recorder.Follow(p.wanted)
 	}
+	p.stranded.Store(new(recording.FindStranded(config.OtherSpools)))
+	for _, s := range p.strandedSpools() {
+		if config.Log.Error(p.strandedWarning()); p.recorder != nil {
+			p.recorder.Succeed(s)
+		}
+	}
 	compare.Handle(config.Calls, p.answerComparison)
 	shareDemand.Handle(config.Calls, p.takeDemand)
 	measureRecordings.Handle(config.Calls, p.ownRecordings)
@@ -123,6 +131,7 @@ func (p *Packager) Start(tree Tree) {
 	p.tree, p.stop = tree, stop
 	p.started.Store(true)
 	p.running.Go(func() { p.run(ctx) })
+	go p.watchStranded(ctx)
 	if p.recorder != nil {
 		go p.recorder.DoubtUnended(ctx, hls.EndAfter, p.receives)
 	}
@@ -216,6 +225,7 @@ func (p *Packager) add(id media.StreamID, frame *media.Frame, atOrigin time.Time
 		s.state.Lost = func(why error) { p.lose(id, lostFrame(s.frame, s.state.Ahead()), why) }
 	}
 	s.frame = frame
+	s.take.fedAt.Store(time.Now().UnixNano())
 	before := s.state.Changes()
 	s.update(func(state *hls.Stream) {
 		if state.Add(frame); frame.Key && frame.Track != media.Audio {
@@ -307,42 +317,14 @@ func (p *Packager) Live() (streams, audioOnly []media.StreamID) {
 
 // RecordingFails reports whether segments do not reach the disk.
 func (p *Packager) RecordingFails() bool {
-	return p.recorder != nil && p.recorder.Stats().Problem != ""
-}
-
-// Unfinished counts the recordings that would lose frames or their webhook if the spool were lost.
-func (p *Packager) Unfinished() int {
-	if p.recorder == nil {
-		return 0
-	}
-	return p.recorder.Stats().Unfinished
-}
-
-// Leave has it finish those now. It goes on serving and recording.
-func (p *Packager) Leave() {
-	if p.recorder != nil {
-		p.recorder.Leave()
-	}
-}
-
-// Drain waits a while for that.
-func (p *Packager) Drain(ctx context.Context) error {
-	const within = 10 * time.Second // a store or receiver that takes longer is down
-	if p.recorder == nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
-	if p.recorder.AwaitFinished(ctx); p.Unfinished() > 0 {
-		return errors.New("some recordings still need the spool")
-	}
-	return nil
+	return p.recorder != nil && p.recorder.Stats().Problem != "" || len(p.strandedSpools()) > 0
 }
 
 // RecordingWarnings says why the recordings do not get all that they should.
 func (p *Packager) RecordingWarnings() []string {
+	isEmpty := func(warning string) bool { return warning == "" }
 	if p.recorder == nil {
-		return nil
+		return slices.DeleteFunc([]string{p.strandedWarning()}, isEmpty)
 	}
 	p.mu.RLock()
 	defer p.mu.RUnlock()
@@ -355,7 +337,7 @@ func (p *Packager) RecordingWarnings() []string {
 		})
 	}
 	stats := p.recorder.Stats()
-	return slices.DeleteFunc([]string{stats.Problem, stats.Loss, stats.Unannounced, unrecorded}, func(warning string) bool { return warning == "" })
+	return slices.DeleteFunc([]string{stats.Problem, stats.Loss, stats.Unannounced, unrecorded, p.strandedWarning()}, isEmpty)
 }
 
 // Stats is what an operator sees of a packager.
@@ -371,6 +353,9 @@ func (p *Packager) Stats() Stats {
 	stats := Stats{Streams: len(live), Playlists: p.playlistsServed.Load(), Files: p.filesServed.Load(), Bytes: p.bytesServed.Load()}
 	if p.recorder != nil {
 		stats.Recording = new(p.recorder.Stats())
+		for _, s := range p.strandedSpools() {
+			stats.Recording.Problem, stats.Recording.UnsentBytes = p.strandedWarning(), stats.Recording.UnsentBytes+s.Bytes
+		}
 	}
 	return stats
 }

@@ -30,6 +30,7 @@ type stream struct {
 // take is how far a stream's recording has followed the orders.
 type take struct {
 	open       atomic.Bool       // the recorder gets its segments. Other goroutines may read this
+	fedAt      atomic.Int64      // when its latest frame came, in nanoseconds since 1970; likewise
 	stopAt     media.Position    // zero unless the recording is about to stop
 	overAt     time.Time         // when the stream reached that; zero until it has
 	lostAtStop bool              // frames were lost just before the order was heard

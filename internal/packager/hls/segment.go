@@ -84,6 +84,8 @@ type Segment struct {
 	Settled media.Position
 	// Ahead is how far its positions lie ahead of the time of day. It is zero while they are about right.
 	Ahead media.Position
+	// Lead is the most by which its publication places a picture later than another sender's may have.
+	Lead media.Position
 
 	ordinal  int64 // of the publication, and so its discontinuity sequence number
 	number   int64 // its media sequence number

@@ -56,7 +56,7 @@ type Stream struct {
 func NewStream(closed func(*Segment)) *Stream {
 	s := &Stream{Lost: func(error) {}, heardAt: map[string]mono.Time{}}
 	stamp := func(segment *Segment) {
-		segment.Ahead = s.Ahead()
+		segment.Ahead, segment.Lead = s.Ahead(), max(s.publication.Lead, media.Ticks(s.lag))
 		closed(segment)
 	}
 	for r := range Renditions {

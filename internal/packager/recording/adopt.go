@@ -58,19 +58,15 @@ func (c *contents) takeInPlaylists(named map[string]bool) {
 }
 
 // takeInFiles adds the whole segments that nothing names, and notes those whose files are missing.
-func (c *contents) takeInFiles(folder string, named map[string]bool, known []stored) error {
-	files, err := os.ReadDir(folder)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	present, remembered := make(map[string]bool, len(files)), make(map[string]stored, len(known))
+func (c *contents) takeInFiles(folder string, files []fs.DirEntry, present, named map[string]bool, known []stored) (err error) {
+	remembered := make(map[string]stored, len(known))
 	for _, s := range known {
 		remembered[s.name] = s
 	}
 	var found []stored
 	for _, file := range files {
 		name := file.Name()
-		if present[name] = true; named[name] || !strings.HasSuffix(name, ".m4s") || !ownFile.MatchString(name) || !fileName.MatchString(name) || !file.Type().IsRegular() {
+		if named[name] || !strings.HasSuffix(name, ".m4s") || !ownFile.MatchString(name) || !fileName.MatchString(name) || !file.Type().IsRegular() {
 			continue
 		}
 		s, isKnown := remembered[name]

@@ -92,8 +92,12 @@ func (r *Recorder) review(ctx context.Context, f *spooled) error {
 		}
 	}
 	whole, playlists, err := r.readAfresh(ctx, f)
-	if _, size, _ := journalSizes(f.path); err != nil || size != f.size || r.isWritten(f.id) {
+	if _, size, _ := journalSizes(f.path); err != nil || r.isWritten(f.id) {
 		return err
+	} else if size != f.size { // it has stored remainders
+		if _, err := r.copyFolder(ctx, f); err != nil || size != f.size || r.isWritten(f.id) {
+			return err
+		}
 	}
 	done := &ripe{path: f.path, size: f.size}
 	if whole.Empty() || done.size == 0 { // this packager has added nothing
@@ -134,9 +138,13 @@ func (r *Recorder) readAfresh(ctx context.Context, f *spooled) (whole *Recording
 	if err != nil {
 		return nil, nil, err
 	}
+	rest, err := whole.remainders(whole.takes)
+	if err != nil {
+		return nil, nil, err
+	}
 	derived := make(chan map[string][]byte, 1)
 	if err := r.onWriter(ctx, f.id, func(writer *folder) error {
-		texts, err := writer.readPlaylists()
+		texts, err := writer.readPlaylists(rest)
 		derived <- texts
 		return err
 	}); err != nil {
@@ -146,9 +154,12 @@ func (r *Recorder) readAfresh(ctx context.Context, f *spooled) (whole *Recording
 	return whole, <-derived, err
 }
 
-// readPlaylists brings the plain playlists and their index into order, and returns them by their names.
-func (f *folder) readPlaylists() (map[string][]byte, error) {
+// readPlaylists stores some remainders, brings the plain playlists and their index into order, and returns them by their names.
+func (f *folder) readPlaylists(rest []remainder) (map[string][]byte, error) {
 	if err := f.refresh(); err != nil {
+		return nil, err
+	}
+	if err := f.storeRemainders(rest); err != nil {
 		return nil, err
 	}
 	files, err := os.ReadDir(f.path)

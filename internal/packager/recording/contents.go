@@ -22,6 +22,8 @@ type take struct {
 	placed, rewound bool           // as in takeHeader and journalLine
 	segments        [hls.Renditions][]stored
 	holes           []hole
+	lead            media.Position // as in journalLine
+	overlapping     []stored       // the segments that have given way to others, and reach further than those
 	settled         media.Position // as in journalLine
 	endedAt         media.Position // how far it had come when a journal last called it ended; zero if none has
 }
@@ -56,6 +58,8 @@ type contents struct {
 	expiry expiry
 	// absent names the segments whose files are missing. Their entries stay, since they may be on their way back from a backup.
 	absent map[string]bool
+	// present names the files of a folder without a store while that is being read.
+	present map[string]bool
 	// unjournaled has the lines that no journal holds yet: of segments that only a plain playlist names, or nothing does.
 	unjournaled map[*take][]journalLine
 
@@ -110,6 +114,7 @@ func load(p place, files map[string]fs.FileInfo, copies *copies, known []stored)
 	folder := p.folder
 	c := &contents{files: files, copies: copies, journals: map[string]journalExtent{}, absent: map[string]bool{}, unjournaled: map[*take][]journalLine{}}
 	named := map[string]bool{}
+	var expiries []expiry
 	// The playlists come first, since they are written last.
 	for _, name := range slices.SortedFunc(maps.Keys(files), func(a, b string) int { return cmp.Or(strings.Count(a, "/")-strings.Count(b, "/"), cmp.Compare(a, b)) }) {
 		text, err := os.ReadFile(filepath.Join(folder, name))
@@ -123,7 +128,8 @@ func load(p place, files map[string]fs.FileInfo, copies *copies, known []stored)
 				c.playlists[r], err = parsePlaylist(r, text)
 			}
 		} else if strings.HasSuffix(name, expirySuffix) {
-			err = c.expiry.read(text)
+			expiries = append(expiries, expiry{})
+			err = expiries[len(expiries)-1].read(text)
 		} else {
 			err = c.readJournal(name, text, named)
 		}
@@ -131,13 +137,23 @@ func load(p place, files map[string]fs.FileInfo, copies *copies, known []stored)
 			return nil, fmt.Errorf("%s: %w", filepath.Join(folder, name), err)
 		}
 	}
+	entries, err := os.ReadDir(folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	present := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		present[entry.Name()] = true
+	}
 	if p.shelf == nil {
+		c.present = present
+		c.chooseExpiry(expiries, folder)
 		c.takeInPlaylists(named)
 	} else if err := c.takeInCopies(p, named); err != nil { // a spool's playlists may name what only the store's journals do
 		return nil, err
 	}
 	if c.sort(); folder != "" {
-		if err := c.takeInFiles(folder, named, known); err != nil {
+		if err := c.takeInFiles(folder, entries, present, named, known); err != nil {
 			return nil, err
 		}
 	}
@@ -146,6 +162,7 @@ func load(p place, files map[string]fs.FileInfo, copies *copies, known []stored)
 		maps.Copy(c.absent, c.copies.lostSegments())
 		c.leaveOutDeleted(p)
 	}
+	c.present = nil
 	return c, nil
 }
 
@@ -203,6 +220,7 @@ func (t *take) apply(line journalLine) {
 	if line.Hole != nil {
 		t.holes = append(t.holes, *line.Hole)
 	}
+	t.lead = max(t.lead, line.Lead)
 	t.settled, t.endedAt, t.rewound = max(t.settled, line.Settled), max(t.endedAt, line.Ended), t.rewound || line.Rewound
 }
 
@@ -226,7 +244,7 @@ func (c *contents) takeOf(publication media.PublicationName, order media.Positio
 	return t
 }
 
-// sort puts takes and segments in order. Of segments that overlap, as those of two packagers may, it keeps the first and longest.
+// sort puts takes and segments in order, and leaves none that overlap, as those of two packagers may.
 func (c *contents) sort() {
 	slices.SortStableFunc(c.takes, func(a, b *take) int {
 		return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.publication, b.publication))
@@ -234,17 +252,14 @@ func (c *contents) sort() {
 	for _, t := range c.takes {
 		for r, segments := range t.segments {
 			slices.SortStableFunc(segments, func(a, b stored) int { return cmp.Or(cmp.Compare(a.start, b.start), cmp.Compare(b.end, a.end)) })
-			var reached media.Position
-			t.segments[r] = slices.DeleteFunc(segments, func(s stored) bool {
-				if s.start < reached-rounding {
-					return true
-				}
-				reached = s.end
-				return false
-			})
+			kept, overlapping := withoutOverlaps(segments, c.isMissing)
+			t.segments[r], t.overlapping = kept, append(t.overlapping, overlapping...)
 		}
 	}
 }
+
+// isMissing reports whether a segment is known to have no file.
+func (c *contents) isMissing(s stored) bool { return c.present != nil && !c.present[s.name] }
 
 // addUnjournaled takes in a line that no journal has.
 func (c *contents) addUnjournaled(t *take, line journalLine) {

@@ -72,7 +72,7 @@ func plainText(entries []plainEntry, expired numbering) []byte {
 // derivePlaylists writes those plain playlists anew that do not say what the journals do. They have the takes of the latest codec.
 func (f *folder) derivePlaylists() error {
 	c := f.contents
-	whole := newRecording(place{f.path, f.reader.shelf}, c)
+	whole := newRecording(place{folder: f.path, shelf: f.reader.shelf}, c)
 	if codecs := codecsOf(whole.takes); len(codecs) > 0 {
 		f.plain.codec = codecs[len(codecs)-1]
 	}

@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -22,6 +23,8 @@ var urlScheme = regexp.MustCompile(`^([a-zA-Z][a-zA-Z0-9+.-]*://|[sS]3:/)`)
 type directory struct {
 	path     string
 	onDiskOf func(fs.FileInfo, string) bool // tests replace it
+
+	stamped atomic.Bool
 
 	mu   sync.Mutex
 	lock *os.File    // nil until it has been claimed

@@ -36,6 +36,9 @@ func (d *directory) stamp(at time.Time) {
 	d.mu.Unlock()
 	if lock != nil {
 		_, _ = lock.WriteAt([]byte(at.UTC().Format(time.RFC3339)), 0) // the writers report a disk that fails
+		if !d.stamped.Swap(true) {                                    // after a power cut, a directory without a stamp would pass for new
+			_ = lock.Sync()
+		}
 	}
 }
 
@@ -60,10 +63,13 @@ func (r *Recorder) stamp() {
 }
 
 // Account says that the recorder has been told of all that was on air so far. A packager that is cut off does not call it.
+// It does not count while anything waits for the disk.
 func (r *Recorder) Account() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.accountedAt = time.Now()
+	if r.unclaimed == nil && r.unwritten() == 0 {
+		r.accountedAt = time.Now()
+	}
 }
 
 // Since returns from when the directory should have every stream, and whether that is when it was first used.
@@ -99,18 +105,23 @@ func (r *Recorder) DoubtUnended(ctx context.Context, wait time.Duration, isLive 
 }
 
 // folders lists the streams that have one, also those of which a full disk has taken only a part.
-func (r *Recorder) folders() (all []media.StreamID) {
-	broadcasts, err := os.ReadDir(r.dir.path)
+func (r *Recorder) folders() []media.StreamID {
+	all, err := foldersOf(r.dir.path)
 	if err != nil {
 		r.log.Error("the recordings cannot be listed", "error", err)
 	}
+	return all
+}
+
+func foldersOf(dir string) (all []media.StreamID, _ error) {
+	broadcasts, err := os.ReadDir(dir)
 	for _, broadcast := range broadcasts {
-		streams, _ := os.ReadDir(filepath.Join(r.dir.path, broadcast.Name())) // it need not be a folder
+		streams, _ := os.ReadDir(filepath.Join(dir, broadcast.Name())) // it need not be a folder
 		for _, stream := range slices.DeleteFunc(streams, func(entry fs.DirEntry) bool { return entry.Type().IsRegular() }) {
 			all = append(all, media.StreamID{Broadcast: broadcast.Name(), Stream: stream.Name()})
 		}
 	}
-	return all
+	return all, err
 }
 
 // CheckStore is for a stream that was on air between two positions, before the spool was first used. If the store has earlier

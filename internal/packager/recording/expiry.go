@@ -1,6 +1,7 @@
 package recording
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,14 +17,19 @@ import (
 	"spillway.example/spillway/internal/packager/hls"
 )
 
-const expirySuffix = ".expired"
+const (
+	expirySuffix = ".expired"
+	// sweeperName is a file beside the lock, which holds a random name for the directory.
+	sweeperName = ".retention"
+)
 
 // expiry says what retention has taken off a recording. Journals never change, so they still name it, and a replay keeps its layout and its numbers.
 // Each sweep that takes anything writes a new file, and the highest counts.
 type expiry struct {
 	Sweep  int64                                 `json:"sweep"`
-	Replay [hls.Renditions]numbering             `json:"replay"` // of the first entry that is left
-	Plain  [hls.Renditions]numbering             `json:"plain"`  // the same for the folder's playlists
+	By     string                                `json:"by,omitzero"` // see sweeperOf; release 0.8.0 gives none
+	Replay [hls.Renditions]numbering             `json:"replay"`      // of the first entry that is left
+	Plain  [hls.Renditions]numbering             `json:"plain"`       // the same for the folder's playlists
 	Takes  map[media.PublicationName]expiredPart `json:"takes"`
 }
 
@@ -35,14 +41,49 @@ type expiredPart struct {
 }
 
 func (e *expiry) read(text []byte) error {
-	var found expiry
-	if len(text) > 0 && !readChecked(text, &found) {
+	if len(text) > 0 && !readChecked(text, e) {
 		return errors.New("it is damaged")
 	}
-	if found.Sweep > e.Sweep {
-		*e = found
-	}
 	return nil
+}
+
+// chooseExpiry takes the highest that is this directory's own, or that has been carried out here. One that has come
+// with another packager's files must not hide what this one keeps.
+func (c *contents) chooseExpiry(all []expiry, folder string) {
+	slices.SortFunc(all, func(a, b expiry) int { return cmp.Compare(a.Sweep, b.Sweep) })
+	for _, next := range all {
+		if next.By != "" && next.By != sweeperOf(folder) {
+			if c.sort(); c.present[c.oldestHiddenBy(next)] {
+				continue
+			}
+		}
+		c.expiry = next
+	}
+}
+
+func sweeperPath(folder string) string { return filepath.Join(folder, "../..", sweeperName) }
+
+// sweeperOf returns the name by which retention signs in a folder's directory, or none.
+func sweeperOf(folder string) string {
+	name, _ := os.ReadFile(sweeperPath(folder)) // there is none before the first sweep
+	return string(name)
+}
+
+// oldestHiddenBy returns the name of the first segment that another expiry takes beyond the present one, or none.
+func (c *contents) oldestHiddenBy(next expiry) (name string) {
+	for _, t := range c.takes {
+		start := never
+		for r, segments := range t.segments {
+			i := slices.IndexFunc(segments, func(s stored) bool { return s.start >= c.expiry.Takes[t.publication].Kept[r] })
+			if i >= 0 && segments[i].start < min(start, next.Takes[t.publication].Kept[r]) {
+				name, start = segments[i].name, segments[i].start
+			}
+		}
+		if name != "" {
+			break
+		}
+	}
+	return name
 }
 
 // expire deletes what was written before a time. A player may have just read a segment's name, so its
@@ -77,6 +118,10 @@ func (f *folder) expire(before time.Time) error {
 func (f *folder) noteExpiry(next expiry) error {
 	if err := f.refresh(); err != nil {
 		return err
+	}
+	if next.By = sweeperOf(f.path); next.By == "" {
+		_ = os.WriteFile(sweeperPath(f.path), fmt.Appendf(nil, "%016x", rand.Uint64()), 0o640) // a full disk must not stop retention
+		next.By = sweeperOf(f.path)
 	}
 	name := fmt.Sprintf("%s/%010d-%016x%s", takesFolder, next.Sweep, rand.Uint64(), expirySuffix)
 	err := f.describeAnew(name, appendChecked(nil, next), func() {})

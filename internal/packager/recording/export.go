@@ -25,7 +25,7 @@ type exported struct {
 // Export writes the recording as one fragmented MP4, with the best video layer that has each picture and the given audio rendition.
 // No frame is changed. The time between takes is left out. Silence fills the holes in the audio, which players would otherwise close up.
 func (r *Recording) Export(ctx context.Context, out io.Writer, audio hls.Rendition) error {
-	if err := r.checkFiles(); err != nil {
+	if err := r.checkFiles(audio); err != nil {
 		return err
 	}
 	tracks, segments, err := r.layOut(audio)
@@ -82,12 +82,12 @@ func (r *Recording) readSegment(track *cmaf.Init, s stored) ([]byte, error) {
 	return data, nil
 }
 
-// checkFiles returns an error for a file that is missing in the middle of a rendition.
+// checkFiles returns an error for a file that is missing in the middle of a layer, or of the given audio.
 //
 // A copy of a live recording may lack files at either end, since retention and the packager go on while it is made.
 // If a packager has gone on from such a copy, it has stored a hole for them.
-func (r *Recording) checkFiles() error {
-	for rendition := range hls.Renditions {
+func (r *Recording) checkFiles(audio hls.Rendition) error {
+	for _, rendition := range []hls.Rendition{0, 1, 2, audio} {
 		var missing string
 		begun := false
 		for i := range r.takes {

@@ -88,10 +88,14 @@ func (f *folder) mend() error {
 	if err := f.noteVanished(); err != nil {
 		return err
 	}
-	return f.derivePlaylists()
+	if err := f.derivePlaylists(); err != nil || f.reader.shelf != nil { // the writer never waits for a store
+		return err
+	}
+	rest, err := place{folder: f.path}.remainders(onOneTimeline(c.takes))
+	return cmp.Or(err, f.storeRemainders(rest))
 }
 
-// noteVanished stores holes for the segments that a restored copy lacks at its end, and for the recent ones that it does not even name.
+// noteVanished stores holes for the segments that a restored copy lacks at the end of a take, and for the recent ones that it does not even name.
 func (f *folder) noteVanished() error {
 	c, named := f.contents, map[string]bool{}
 	var gone []stored
@@ -107,7 +111,7 @@ func (f *folder) noteVanished() error {
 			gone = append(gone, s)
 		}
 	}
-	if t := c.lastTake(); t != nil {
+	for _, t := range c.takes { // a sender may have changed while the copy was made
 		for _, segments := range t.segments {
 			for i := len(segments) - 1; i >= 0 && c.absent[segments[i].name] && !t.explains(segments[i]); i-- {
 				gone = append(gone, segments[i])
@@ -197,6 +201,9 @@ func (f *folder) store(segment *hls.Segment) error {
 			return err
 		}
 		line := lineOf(p.entry)
+		if last.name == "" {
+			line.Lead = segment.Lead
+		}
 		if !more {
 			line.Settled = segment.Settled
 		}

@@ -29,6 +29,8 @@ type journalLine struct {
 	Settled media.Position `json:"settled,omitzero"`
 	// Ended says that the take ends at this position, and lacks nothing that its holes do not name.
 	Ended media.Position `json:"ended,omitzero"`
+	// Lead is as in hls.Segment.
+	Lead media.Position `json:"lead,omitzero"`
 	// Rewound says that the clock has gone back, so the take comes after those whose positions it shares.
 	Rewound bool `json:"rewound,omitzero"`
 }

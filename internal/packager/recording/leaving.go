@@ -27,6 +27,16 @@ func (r *Recorder) AwaitFinished(ctx context.Context) {
 	}
 }
 
+// unwritten counts the streams whose segments or holes are held up in memory. The recorder's lock is held.
+func (r *Recorder) unwritten() (count int) {
+	for _, q := range r.queues {
+		if q.problem != nil || len(q.jobs) > 0 && time.Since(q.jobs[0].queuedAt) > slowAfter {
+			count++
+		}
+	}
+	return count
+}
+
 // endedSince counts the streams that are not live, and have been written to since a time. The recorder's lock is held.
 func (r *Recorder) endedSince(since time.Time) (count int) {
 	for _, q := range r.queues {

@@ -27,7 +27,7 @@ type reader struct {
 
 // Read reads a stream's recording. A packager may be writing it meanwhile.
 func Read(dir string, id media.StreamID) (*Recording, error) {
-	return (&reader{folder: folderOf(dir, id)}).read()
+	return (&reader{folder: folderOf(dir, id)}).readWhole()
 }
 
 // read returns the recording as it is at one moment.
@@ -38,9 +38,18 @@ func (d *reader) read() (*Recording, error) {
 		return nil, err
 	}
 	if d.latest == nil {
-		d.latest = newRecording(place{d.folder, d.shelf}, d.contents)
+		d.latest = newRecording(place{folder: d.folder, shelf: d.shelf}, d.contents)
 	}
 	return d.latest, nil
+}
+
+// readWhole is read for an export, which no packager may have prepared.
+func (d *reader) readWhole() (*Recording, error) {
+	whole, err := d.read()
+	if err != nil {
+		return nil, err
+	}
+	return whole.withRemainders()
 }
 
 // current is read for the folder's writer.
@@ -58,7 +67,7 @@ func (d *reader) update() error {
 		return err
 	}
 	d.latest = nil
-	d.contents, err = load(place{d.folder, d.shelf}, files, copies, *cmp.Or(d.recent.Load(), new([]stored)))
+	d.contents, err = load(place{folder: d.folder, shelf: d.shelf}, files, copies, *cmp.Or(d.recent.Load(), new([]stored)))
 	return err
 }
 

@@ -118,7 +118,7 @@ type Stats struct {
 	Loss            string // why a recording has lately lost frames or segments; empty if none has
 	UnsentBytes     int64  // of segments that wait for the store
 	Unannounced     string // why a whole recording's webhook waits; empty if none does
-	// Unfinished counts the recordings that need the spool: those that cannot be copied, and those that have ended and are yet to be announced.
+	// Unfinished counts the recordings that need the packager: those that cannot be written or copied, and those that have ended and are yet to be announced.
 	Unfinished int
 }
 
@@ -410,9 +410,9 @@ func (r *Recorder) Stats() Stats {
 			stats.Problem = fmt.Sprintf("the recording's disk is too slow: segments have waited for over %v", slowAfter)
 		}
 	}
-	if r.spool != nil {
+	if stats.Unfinished = r.unwritten(); r.spool != nil {
 		r.spool.describe(&stats)
-		stats.Unfinished = max(r.spool.unfinished, r.endedSince(r.spool.lookedAt))
+		stats.Unfinished = max(stats.Unfinished, r.spool.unfinished, r.endedSince(r.spool.lookedAt))
 	}
 	return stats
 }

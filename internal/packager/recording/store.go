@@ -87,7 +87,7 @@ func ReadStore(ctx context.Context, store Store, id media.StreamID) (*Recording,
 	if err != nil {
 		return nil, err
 	}
-	return d.read()
+	return d.readWhole()
 }
 
 func (s *shelf) latest() (*copies, time.Time) {
@@ -259,8 +259,9 @@ func each(ctx context.Context, names []string, transfer func(context.Context, st
 
 // place is where a recording's files are.
 type place struct {
-	folder string // empty if there is only the store
-	shelf  *shelf
+	folder   string // empty if there is only the store
+	shelf    *shelf
+	unstored map[string][]byte // see withRemainders
 }
 
 // readInit never waits for the store.
@@ -272,6 +273,9 @@ func (p place) readInit(name string) ([]byte, error) {
 }
 
 func (p place) read(name string) (data []byte, err error) {
+	if data = p.unstored[name]; data != nil {
+		return data, nil
+	}
 	if err = fmt.Errorf("%s: %w", name, fs.ErrNotExist); p.folder != "" {
 		data, err = os.ReadFile(filepath.Join(p.folder, name))
 	}

@@ -48,7 +48,7 @@ func onOneTimeline(all []*take) []take {
 		default:
 			joint := t.keyframeBy(reached)
 			for _, earlier := range run {
-				earlier.keep(0, joint)
+				earlier.keep(0, joint-t.lead) // as at any change of sender, no picture may be shown twice
 			}
 			t.keep(joint, never)
 			run = slices.DeleteFunc(run, func(earlier *take) bool { return earlier.start() == never })
