@@ -77,10 +77,13 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	if err != nil && signal.AsRefusal(err).Reason != signal.Unavailable {
 		return fmt.Errorf("%s was not drained: %w", c.Node, err)
 	}
-	for err == nil && report.State == status.Draining && !report.Empty() {
-		if report.Spooled > 0 {
-			fmt.Printf("%s: %d recordings are yet to reach the bucket, or to be announced\n", c.Node, report.Spooled)
-		} else {
+	for err == nil && report.State == status.Draining && !report.Drained {
+		switch {
+		case report.Spooled > 0:
+			fmt.Printf("%s: %d recordings are yet to reach the disk or the bucket, or to be announced\n", c.Node, report.Spooled)
+		case report.Empty():
+			fmt.Printf("%s: other nodes are yet to take its backups, counts, usage or orders\n", c.Node)
+		default:
 			fmt.Printf("%s: %d viewers, %d senders and %d children left\n", c.Node, report.Viewers, len(report.Senders), report.Children)
 		}
 		time.Sleep(500 * time.Millisecond)

@@ -9,6 +9,7 @@ import (
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/ops/orders"
 )
 
 // drainWithin allows for two of the longest groups that an edge carries.
@@ -18,10 +19,12 @@ const drainWithin = 25 * time.Second
 const countsWithin = 3 * time.Second
 
 type drain struct {
-	once    sync.Once
-	begun   atomic.Bool
-	counted atomic.Bool // the counts have been handed over, or nobody takes them
-	done    chan struct{}
+	once       sync.Once
+	begun      atomic.Bool
+	handedOver atomic.Bool // other nodes have its counts, usage and orders, or none stays
+	orders     *orders.Book
+	life       context.Context // the node's
+	done       chan struct{}
 }
 
 // Drain makes the node refuse new clients and hand over those that it has. The
@@ -51,7 +54,10 @@ func (n *Node) Drain() <-chan struct{} {
 				}
 				err = errors.Join(err, n.packager.Drain(ctx))
 			}
-			n.handOverCounts()
+			if unsaved := n.handOver(); unsaved != nil {
+				err = errors.Join(err, unsaved)
+				go n.keepHandingOver()
+			}
 			n.voting.AwaitOthers(ctx)
 			if n.edge != nil {
 				n.endpoint.Linger(ctx)
@@ -66,17 +72,31 @@ func (n *Node) Drain() <-chan struct{} {
 	return n.drain.done
 }
 
-// handOverCounts has a time of its own, since the roles may have used up that of the drain.
-func (n *Node) handOverCounts() {
-	ctx, cancel := context.WithTimeout(context.Background(), countsWithin)
+// handOver has a time of its own, since the roles may have used up that of the drain.
+func (n *Node) handOver() error {
+	ctx, cancel := context.WithTimeout(n.drain.life, countsWithin)
 	defer cancel()
-	var signOffs sync.WaitGroup
-	signOffs.Go(func() { n.signOffs.HandOver(ctx) })
-	if err := n.collector.HandOver(ctx); err != nil {
-		n.log.Warn("the audience's latest counts were not handed over", "error", err)
+	var others sync.WaitGroup
+	var ordersErr error
+	others.Go(func() { n.signOffs.HandOver(ctx) })
+	others.Go(func() { ordersErr = n.drain.orders.HandOver(ctx) })
+	err := n.collector.HandOver(ctx)
+	others.Wait()
+	err = errors.Join(err, ordersErr)
+	n.drain.handedOver.Store(err == nil)
+	return err
+}
+
+// keepHandingOver goes on after the drain, since the node does not report itself as drained until it has succeeded.
+func (n *Node) keepHandingOver() {
+	for !n.drain.handedOver.Load() {
+		select {
+		case <-n.drain.life.Done():
+			return
+		case <-time.After(time.Second):
+			_ = n.handOver() // the drain has logged why it fails
+		}
 	}
-	signOffs.Wait()
-	n.drain.counted.Store(true)
 }
 
 // drainRoles empties the edge first, because its viewers need the feed until they have moved.

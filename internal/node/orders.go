@@ -25,6 +25,7 @@ func (n *Node) readOrders() (err error) {
 func (n *Node) followOrders() *orders.Book {
 	book := orders.Open(n.savedOrders, n.peers(), n.obey)
 	n.runUntilClosed(book.Run)
+	n.drain.orders, n.drain.life = book, n.life()
 	if n.packager != nil {
 		n.runUntilClosed(func(ctx context.Context) {
 			select {

@@ -122,7 +122,7 @@ func (n *Node) report() status.Node {
 	report.Feeds = n.feeds.Feeds(time.Now())
 	report.Setup = &status.Setup{Voters: len(n.fleet.Voters()), ReserveEdges: n.plan.ReserveEdges, Public: n.plan.Public, NoMigration: n.plan.NoMigration}
 	report.Absent = len(n.fleet.View().Absent)
-	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle() && n.drain.counted.Load()
+	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle() && n.drain.handedOver.Load()
 	return report
 }
 

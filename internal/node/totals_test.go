@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"spillway.example/spillway/client"
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/sim/virtual"
 )
@@ -221,7 +220,5 @@ func TestTheTotalsOutlastADrainWhileTheOnlyOriginIsDown(t *testing.T) {
 
 func TestTheTotalsOutlastTheOnlyOriginsDeathJustAfterADrain(t *testing.T) {
 	t.Parallel()
-	if !testkit.ExpectFailure(t, "3 sessions have become 0") {
-		virtual.Test(t, func(t *testing.T) { replaceBothKeepers(t, func(kill, drain func()) { drain(); kill() }) })
-	}
+	virtual.Test(t, func(t *testing.T) { replaceBothKeepers(t, func(kill, drain func()) { drain(); kill() }) })
 }

@@ -50,7 +50,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
-- [A drain while the only origin is down loses the audience's totals](drain-beside-a-dead-origin-loses-totals.md)
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
@@ -211,6 +210,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The player's controls did not fit a phone](controls-overflow-a-phone.md)
 - [A conversion that was made smaller stayed so](conversion-stays-small.md)
 - [A folder with several takes that is copied back loses what came meanwhile](copied-back-folder-counts-takes-apart.md)
+- [Another packager's retention came with its files](copied-retention-hides-a-recording.md)
 - [One corrupt SPS led every later keyframe](corrupt-sps-kept.md)
 - [A crowd doubles on a path that its requests fill](crowd-doubles-beside-its-requests.md)
 - [An edge that was only crowded emptied itself onto peers that were nearly full](crowded-edge-is-emptied.md)
@@ -242,6 +242,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A packager's own downtime leaves no trace in its recording](downtime-is-not-counted.md)
 - [A drain across a split showed pictures and sound twice](drain-across-a-split.md)
 - [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
+- [A drain while the only origin is down loses the audience's totals](drain-beside-a-dead-origin-loses-totals.md)
 - [`drain` counted on a recorder that could write nothing](drain-counts-a-failing-recorder.md)
 - [A drain did not warn that stock viewers would find no seat](drain-counts-movers-seats.md)
 - [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)
@@ -249,9 +250,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stock client that joins in a rolling restart loses its session at the next step](drain-does-not-await-a-first-recall.md)
 - [A drain ends stock sessions while their only other edge is cut off](drain-does-not-outwait-a-cut.md)
 - [A drain dropped the messages in the player's buffer](drain-drops-buffered-messages.md)
+- [A drain called itself done before its packager had heard of the ends that it caused](drain-ends-before-its-own-ends.md)
 - [A drain ends the sessions of stock clients that are still connecting](drain-ends-connecting-sessions.md)
 - [`drain` does not warn of the last packager](drain-ignores-packagers.md)
 - [`drain` does not warn that the other edges lack packets](drain-ignores-packets.md)
+- [A drain left orders, usage and segments in memory behind](drain-leaves-orders-and-usage.md)
 - [A drain called a packager empty while its spool had the only copy](drain-leaves-the-spool.md)
 - [A drain left viewers of a slow, silent stream dark](drain-of-slides.md)
 - [A drain with no answer was reported as a success or a failure](drain-outcomes.md)
@@ -440,6 +443,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A few bad links made an edge throw out everyone else](minority-limits-the-edge.md)
 - [A node became ready in a fleet of a much older release](misfit-without-a-greeting.md)
 - [A recording lacks AAC without a warning](missing-aac-is-not-counted.md)
+- [A live copy's missing files spoiled the recording that it was copied into](missing-files-displace-present-ones.md)
 - [A recording that lacks files is served or exported as if it were whole](missing-files-taken-for-the-truth.md)
 - [A fleet that lacks a voter refuses tokens, and its log says nothing](missing-voter-is-not-named.md)
 - [A publish link with a mistyped priority key replaced the sender on air](mistyped-priority-key.md)
@@ -528,6 +532,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A page that had waited for minutes gave up for good](page-runs-out-of-peers.md)
 - [Two alerts paged for viewers who had no trouble](pages-for-a-senders-trouble.md)
 - [The pages gave false reasons](pages-give-false-reasons.md)
+- [Where two packagers' segments overlapped in part, one was dropped whole](partial-overlap-drops-a-segment.md)
 - [The lab refused a run by hand that had a fault](parts-by-hand-refused.md)
 - [A pause of 1.1 s at the origin stopped the picture for 3.4 s](pause-costs-a-window.md)
 - [An origin that woke from a long pause closed a healthy sender](pause-counts-as-no-frames.md)
@@ -721,6 +726,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A picture that stopped beside its sound raised no alert](stopped-picture-raises-no-alert.md)
 - [Lines of revocations that b88c99b obeyed were misread](stored-lines-misread.md)
 - [Of the edges that lost all relays, only eight for each origin were fed](stranded-edges.md)
+- [A spool of an earlier bucket was never mentioned again](stranded-spool-is-never-mentioned.md)
 - [A stream that began behind a cut to the relays was never found](stream-behind-the-relays.md)
 - [A fast link that falls to its lowest layer can stand for over 3 s](sudden-fall.md)
 - [A replay has other numbers while retention rewrites it](sweep-shifts-a-replays-numbers.md)

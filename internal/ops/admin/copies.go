@@ -111,22 +111,37 @@ func (c *Collector) take(records []audience.Record) {
 }
 
 // HandOver gives the keepers that stay all that this node has counted and collected. It fails if there are some, and none has taken it.
+// Two get it where there are two, since the only origin may die before the next keeper has copied from it.
 func (c *Collector) HandOver(ctx context.Context) error {
 	staying := slices.DeleteFunc(slices.Clone(c.others.Members().Alive), func(m fleet.Member) bool { return m.Drained || m.Name == c.others.Name })
-	heirs := keepers(staying, 0, collectingOrigins)
-	if c.active.Load() { // the last origin leaves its records with another node, where the next will look for them
-		heirs = keepers(staying, 1, collectingOrigins)
-	}
+	heirs := keepers(staying, leastKeepers, collectingOrigins)
 	c.register.Observe(mono.Now())
 	c.take(c.register.Records(mono.Now(), time.Now()))
-	if len(c.give(ctx, heirs)) == 0 { // this node may have the last copy
-		staying = slices.DeleteFunc(staying, func(m fleet.Member) bool { return slices.Contains(heirs, m.Name) })
-		if trustees := keepers(staying, 1, collectingOrigins); len(c.give(ctx, trustees)) == 0 && len(heirs)+len(trustees) > 0 {
-			return errors.New("no node that keeps them has answered")
+	if len(heirs) == 0 {
+		return nil
+	}
+	err := c.bequeath(ctx, heirs)
+	if err != nil { // this node may have the last copy
+		others := slices.DeleteFunc(staying, func(m fleet.Member) bool { return slices.Contains(heirs, m.Name) })
+		if trustees := keepers(others, 1, collectingOrigins); len(trustees) > 0 {
+			err = c.bequeath(ctx, trustees)
 		}
 	}
-	c.usage.Offer(ctx, keepers(staying, 1, collectingOrigins))
-	c.handOverStays(ctx, keepers(staying, 1, collectingOrigins))
+	return err
+}
+
+// bequeath fails unless one of some nodes has taken the records, and one has saved the usage.
+func (c *Collector) bequeath(ctx context.Context, heirs []string) error {
+	var kept map[string]bool
+	var usage sync.WaitGroup
+	usage.Go(func() { kept = c.usage.Offer(ctx, heirs) })
+	takers := c.give(ctx, heirs)
+	if usage.Wait(); len(takers) == 0 {
+		return errors.New("no node that keeps the audience's counts has answered")
+	}
+	if c.handOverStays(ctx, takers); !c.usage.Empty() && !slices.Contains(slices.Collect(maps.Values(kept)), true) {
+		return errors.New("no other node has saved the usage")
+	}
 	return nil
 }
 

@@ -7,7 +7,9 @@ package orders
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -25,6 +27,8 @@ const (
 	// withdrawnLife is how long a node may be away, and not bring back an order that was withdrawn.
 	withdrawnLife = 30 * 24 * time.Hour
 	maxOrders     = 10_000
+	// trustees is how many other nodes a drain leaves the orders with, if no origin or packager takes them.
+	trustees = 2
 )
 
 // Subject is what an order is about: a stream's senders, or without a Stream the recording of a broadcast.
@@ -125,6 +129,29 @@ func (b *Book) CatchUp(ctx context.Context) {
 	b.set.PullAll(ctx, b.keepers())
 	history.Wait()
 	b.changed() // another call may have merged them, and not yet have obeyed
+}
+
+// HandOver fails unless a node that stays has saved the orders, or none stays. Any node will do, since every holder offers them.
+func (b *Book) HandOver(ctx context.Context) error {
+	var heirs, others []string
+	for _, member := range b.peers.Members().Alive {
+		switch {
+		case member.Drained || member.Name == b.peers.Name:
+		case member.Has(fleet.Origin) || member.Has(fleet.Packager):
+			heirs = append(heirs, member.Name)
+		case len(others) < trustees:
+			others = append(others, member.Name)
+		}
+	}
+	if b.set.Empty() || len(heirs)+len(others) == 0 {
+		return nil
+	}
+	for _, nodes := range [][]string{heirs, others} {
+		if slices.Contains(slices.Collect(maps.Values(b.offer(ctx, nodes))), true) {
+			return nil
+		}
+	}
+	return errors.New("no other node has saved the operators' orders")
 }
 
 // Read returns the order about a subject, which is a withdrawn one if there is none, and the nodes that may know of a later one.

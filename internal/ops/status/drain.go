@@ -27,7 +27,7 @@ func (f Fleet) DrainRisks(name string) (risks []string) {
 		risks = append(risks, "a voter is missing, so after a restart it accepts no token until that voter runs again")
 	}
 	if drained.Spooled > 0 && drained.RecordingFails {
-		risks = append(risks, "its spool has the only copy of what its bucket lacks, so keep its state directory unless the drain ends")
+		risks = append(risks, "its memory or its spool has the only copy of a part of a recording, so keep it running and keep its state directory unless the drain ends")
 	}
 	// A sender in any state may be its stream's last.
 	for _, sender := range drained.Senders {
