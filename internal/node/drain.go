@@ -49,9 +49,6 @@ func (n *Node) Drain() <-chan struct{} {
 			leaving.Go(func() { n.revocations.Leave(ctx) })
 			err := n.drainRoles(ctx)
 			if n.packager != nil {
-				if n.origin != nil {
-					n.packager.AwaitEnds(ctx)
-				}
 				err = errors.Join(err, n.packager.Drain(ctx))
 			}
 			if unsaved := n.handOver(); unsaved != nil {
@@ -106,7 +103,9 @@ func (n *Node) drainRoles(ctx context.Context) (err error) {
 		n.leavePacts(ctx)
 	}
 	if n.origin != nil {
-		err = errors.Join(err, n.origin.Drain(ctx))
+		if err = errors.Join(err, n.origin.Drain(ctx)); n.packager != nil {
+			n.packager.AwaitEnds(ctx) // only this origin can tell of them
+		}
 	}
 	defer n.fleet.SetDrained()
 	if !n.plan.has(fleet.Origin) && !n.plan.has(fleet.Relay) {

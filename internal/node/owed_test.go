@@ -42,7 +42,9 @@ func TestANodeIsNotDrainedWhileNobodyHasTakenWhatItKeeps(t *testing.T) {
 		if <-origin.Drain(); origin.report().Drained {
 			t.Error("it is drained, and has the only copy of an order")
 		}
-		c.add("edge", "edge")
+		config := localConfig("edge", "edge") // without an origin, it never becomes ready
+		config.Join = []string{origin.fleet.Addr()}
+		c.nodes = append(c.nodes, c.start(config))
 		if time.Sleep(10 * time.Second); !origin.report().Drained {
 			t.Error("it is not drained, although another node has come")
 		}

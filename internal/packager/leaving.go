@@ -16,7 +16,7 @@ import (
 const (
 	// drainWithin is how long a packager that is told to stop waits for that. A store or receiver that takes longer is down.
 	drainWithin = 10 * time.Second
-	// inFlightFor is how long frames may still come from an origin that has closed.
+	// inFlightFor is how long frames may still come from a sender whose session has been closed.
 	inFlightFor = 500 * time.Millisecond
 	// endHeardWithin is how long the tree may take to end such a stream. One that is still live and silent then has paused elsewhere.
 	endHeardWithin = 5 * time.Second
@@ -39,7 +39,7 @@ func (p *Packager) Leave() {
 	}
 }
 
-// AwaitEnds is for a node whose own origin has just closed. It returns once each stream has either ended here, or has been seen to go on.
+// AwaitEnds is for a node whose own origin has just closed its senders' sessions. It returns once each stream has either ended here, or has been seen to go on.
 func (p *Packager) AwaitEnds(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, endHeardWithin)
 	defer cancel()
@@ -88,12 +88,11 @@ func (p *Packager) watchStranded(ctx context.Context) {
 
 // strandedWarning is empty if no spool is stranded.
 func (p *Packager) strandedWarning() string {
-	for _, s := range p.strandedSpools() {
-		remedy := "export them from there"
-		if p.config.Record != "" {
-			remedy = "copy its folders into " + p.config.Record
-		}
-		return fmt.Sprintf("the spool %s has %d bytes of recordings that never reached the bucket of an earlier --record: %s, and then delete it", s.Path, s.Bytes, remedy)
+	spools, remedy := p.strandedSpools(), "export them from there"
+	if len(spools) == 0 {
+		return ""
+	} else if p.config.Record != "" {
+		remedy = "copy its folders into " + p.config.Record
 	}
-	return ""
+	return fmt.Sprintf("the spool %s has %d bytes of recordings that never reached the bucket of an earlier --record: %s, and then delete it", spools[0].Path, spools[0].Bytes, remedy)
 }
