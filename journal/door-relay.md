@@ -29,6 +29,8 @@ A browser connects to every TURN server that it is given, at every join. Telling
 | The edges' addresses, from gossip | No. Gossip does not have them, and TURN's permissions are for whole addresses, with every port |
 | **The addresses and ports of the session's own answer, in the user name, under its MAC** | Chosen. Any door can check it, and keeps nothing |
 
+A pass also [names its session](bugs/relay-pass-ignores-its-session.md), and ends with it.
+
 ## Its cost
 
 `BenchmarkPacket` takes 17 to 25 µs for a packet of 1,200 bytes on one core of a Xeon (family 6, model 207), with the work of the edge's socket and of the client. If the relay has two thirds of that, a viewer of 6 Mbit/s takes 1% of a core. Hence 25 viewers for each core. No run has had that many.

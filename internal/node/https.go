@@ -46,7 +46,8 @@ func (n *Node) openHTTPS() (err error) {
 	if i := slices.IndexFunc(p.announce, netip.Addr.Is4); i >= 0 {
 		address = p.announce[i]
 	}
-	if n.relay, err = turnrelay.New(turnrelay.Config{Ring: n.ring, Address: address, Most: relaysPerCore * n.machine.Host.Cores()}); err == nil {
+	ended := func(session string) bool { return n.door.SessionEnded(session) } // the relay gets its connections from the door's listener, which is served later
+	if n.relay, err = turnrelay.New(turnrelay.Config{Ring: n.ring, Ended: ended, Address: address, Most: relaysPerCore * n.machine.Host.Cores()}); err == nil {
 		n.onClose(n.relay.Close)
 	}
 	return err

@@ -51,7 +51,7 @@ func (n *Node) report() status.Node {
 	}
 	report.Warnings = append(report.Warnings, n.recordingWarnings()...)
 	report.Warnings = append(report.Warnings, slices.Concat(n.sessionLog.Warnings(), n.revocationWarnings(), n.webhookWarnings(), n.messageWarnings())...)
-	report.Warnings = slices.Concat(report.Warnings, n.certificateWarnings(), n.relayWarnings(), n.hlsAddressWarnings(), n.usageWarnings())
+	report.Warnings = slices.Concat(report.Warnings, n.certificateWarnings(), n.secretWarnings(), n.relayWarnings(), n.hlsAddressWarnings(), n.usageWarnings())
 	report.Revocations = n.describeRevocations()
 	report.StrandedByRestart = (!n.plan.NoDoor || n.fleet.Voters().Self() >= 0) && n.revocations.StrandedByRestart()
 	for _, file := range n.files {
@@ -121,6 +121,11 @@ func (n *Node) report() status.Node {
 	}
 	report.Feeds = n.feeds.Feeds(time.Now())
 	report.Setup = &status.Setup{Voters: len(n.fleet.Voters()), ReserveEdges: n.plan.ReserveEdges, Public: n.plan.Public, NoMigration: n.plan.NoMigration}
+	for _, voter := range n.fleet.Voters() {
+		if voter.Name != "" {
+			report.Setup.VoterNames = append(report.Setup.VoterNames, voter.Name)
+		}
+	}
 	report.Absent = len(n.fleet.View().Absent)
 	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle() && n.drain.handedOver.Load()
 	return report

@@ -37,6 +37,9 @@ func (n *Node) followRevocations() error {
 	n.runUntilClosed(n.revocations.KeepSaved)
 	n.runUntilClosed(n.revocations.TendDiskSets)
 	n.runUntilClosed(n.seals.Run)
+	if n.watchLeftoverSecrets(); n.edge != nil {
+		n.runUntilClosed(n.holders.ShareBars(n.peers()))
+	}
 	return nil
 }
 

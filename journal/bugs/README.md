@@ -8,6 +8,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
 - [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
+- [Revoked holders get in while no running node has the list](every-list-is-lost.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
 - [Behind haproxy, a frozen door costs a stock viewer over 3 s](frozen-door-behind-the-balancer.md)
@@ -70,6 +71,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
 - [Two encoders whose video came after their audio repeated frames across a cut](late-video-repeats-across-a-cut.md)
+- [Whoever used a leaked secret at a link port can seal tickets after the rotation](leaked-secret-keeps-seals.md)
 - [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
@@ -442,6 +444,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [With migration, a neighbour's death freezes viewers on a narrow path](migrations-overflow-a-narrow-path.md)
 - [A few bad links made an edge throw out everyone else](minority-limits-the-edge.md)
 - [A node became ready in a fleet of a much older release](misfit-without-a-greeting.md)
+- [A door that missed the last step of a rotation accepted the removed secret](missed-rotation-keeps-a-secret.md)
 - [A recording lacks AAC without a warning](missing-aac-is-not-counted.md)
 - [A live copy's missing files spoiled the recording that it was copied into](missing-files-displace-present-ones.md)
 - [A recording that lacks files is served or exported as if it were whole](missing-files-taken-for-the-truth.md)
@@ -581,6 +584,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Refused offers over HTTP/2 evicted good requests](refused-http2-bodies.md)
 - [An empty edge said `full` to those who waited for the start](refused-offers-book-the-path.md)
 - [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
+- [A relay's pass did not follow its session](relay-pass-ignores-its-session.md)
 - [A restarted relay was ready before it had its children's streams](relay-ready-before-its-streams.md)
 - [A relayed path was shown as UDP](relayed-path-is-shown-as-udp.md)
 - [The renditions of a replay or an export begin and stop apart](renditions-of-a-replay-begin-apart.md)
@@ -798,3 +802,4 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session that migrates just after it connects is missing from the broadcast's total](young-session-is-not-counted.md)
 - [Zero bytes in a secret file were taken for a secret](zeros-for-a-secret.md)
 - [Zeros in a playlist pass as a comment](zeros-in-a-playlist-pass-as-a-comment.md)
+- [The loss of a zone with most of the voters was called survived](zone-with-most-voters-called-survived.md)

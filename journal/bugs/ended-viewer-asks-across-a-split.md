@@ -12,7 +12,11 @@ A screen that `screens` has ended comes back in the same way, and is ended again
 An RTCP BYE with a reason would be the usual way, but a page cannot read one. Only sessions that have asked for that list get the reports, so stock clients see no change. Other reasons need none, since every door reads them in the token.
 
 **What is left.** The reports leave together, and are not repeated. A client that loses them all still asks a door, and so does a page that is given a new token, or whose browser does not show the reports. Only Chromium has been tried.
-The new edge could ask again once the old one answers. That would need a record of every failover from an edge that is out of reach, and has not been tried.
+It then plays until the heal. That has no fix: the other side sees just what it would after that edge's death, and must seat the viewer.
 
-**Tests.** `TestAViewerThatIsEndedLearnsWhyFromItsEdgeAndAsksNoDoor` and `TestAViewerThatIsEndedInASplitStaysSo` in `internal/node`, and `e2e/browser/ended.test.js`. `TestAViewerThatIsEndedInASplitStaysSoThoughItLosesItsEdgesLastWord` is expected to fail.
+**Second fix (K26 of 46529776).** Such a viewer played on after the heal too. Edges now keep their barred clients in a [replica](../replica.md), and each offers it to three others a second while it has any. An edge that learns of a bar late ends the sessions that it has given that client since.
+Older sessions with the same certificate are other players, and go on. Asking the old edge again was not taken, since that needs a record of every failover and fails if that one edge has gone.
+It costs each edge three small calls a second for an hour after an end, and about 300 bytes for each public session, which edges did not register before.
+
+**Tests.** `TestAViewerThatIsEndedLearnsWhyFromItsEdgeAndAsksNoDoor`, `TestAViewerThatIsEndedInASplitStaysSo` and `TestAViewerThatGotRoundItsEndInASplitIsEndedAtTheHeal` in `internal/node`, and `e2e/browser/ended.test.js`. `TestAViewerThatIsEndedInASplitStaysSoThoughItLosesItsEdgesLastWord` is expected to fail.
 On real processes, the tester's four viewers and four screens all stayed ended, in the one run after the fix.

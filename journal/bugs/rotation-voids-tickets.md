@@ -20,6 +20,6 @@ Found by: a model tester of the tools (tools-6)
 **Fix.** A ticket has a seal in its header, which older doors ignore. If no secret in force verifies the ticket, the seal counts, and the ticket vouches for no token. The removed secret itself opens nothing.
 The keys are a [replica](../replica.md) without a file. Nodes exchange them as they start, whenever a secret changes, and every ten minutes.
 
-**Limits.** Somebody who called the nodes' link port with the leaked secret, before its removal, has the keys of that time. Tickets from doors of 0.7.1 have no seal, so finish an upgrade before a rotation.
+**Limits.** Somebody who called the nodes' link port with the leaked secret, before its removal, [has the keys of that time](leaked-secret-keeps-seals.md). Tickets from doors of 0.7.1 have no seal, so finish an upgrade before a rotation.
 
 **Tests.** `TestAViewerKeepsItsFailoverSeatAtADoorThatStartsAfterARotation`, which was an expected failure, the tests beside it, and `TestATicketOutlastsItsSecretWhichThenOpensNothing`.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/replica"
 	"spillway.example/spillway/internal/control/screens"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
@@ -24,7 +25,7 @@ type Holders struct {
 	mu       sync.Mutex
 	holdings map[string]holding // by session; some may have ended
 	pruneAt  int
-	barred   map[barredClient]mono.Time // until when
+	bars     *replica.Set[bar]
 }
 
 // holding is what entitles one session.
@@ -42,11 +43,16 @@ type holding struct {
 	revokedAt time.Time
 	endsAt    mono.Time // if it has one
 	renewal   uint32    // the highest number that the client has given one
+	added     int64     // in Unix milliseconds
+	spared    bool      // it was here before this edge was told to bar its client, so it is another player's
 
 	// A viewer's next ticket needs these.
 	client string // as token.ClientID gives it
 	offer  uint64 // the serial number of its offer; zero if it has migrated here, and so has connected
 }
+
+// public reports whether a public door admitted the session.
+func (h holding) public() bool { return h.holder == signal.Holder{} }
 
 func (h holding) narrowed() bool { return h.narrower != signal.Holder{} }
 
@@ -69,18 +75,17 @@ func viewerHolding(request signal.WatchRequest) holding {
 
 // NewHolders returns an empty register.
 func NewHolders(tokens token.Verifier, session func(id string) (Session, bool)) *Holders {
-	return &Holders{tokens: tokens, session: session, holdings: map[string]holding{}}
+	return &Holders{tokens: tokens, session: session, holdings: map[string]holding{}, bars: replica.New(barRules)}
 }
 
 // add registers a session, or refuses it. The check follows the entry, so a revocation cannot fall between the two.
 func (h *Holders) add(session string, held holding) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.isBarred(held) {
+	if _, barred := h.barOn(held); barred {
 		return errBarred
-	} else if held.holder == (signal.Holder{}) {
-		return nil
 	}
+	held.added = time.Now().UnixMilli()
 	if len(h.holdings) >= h.pruneAt {
 		maps.DeleteFunc(h.holdings, func(id string, old holding) bool {
 			_, lives := h.session(id)
@@ -92,7 +97,9 @@ func (h *Holders) add(session string, held holding) error {
 	if held.terms.Limit() {
 		err = h.bind(session, &held, held.terms)
 	}
-	h.holdings[session] = held
+	if h.holdings[session] = held; held.public() {
+		return nil
+	}
 	return cmp.Or(h.tokens.CheckHolder(held.holder), err)
 }
 
@@ -118,8 +125,8 @@ func (h *Holders) rebind(request renewRequest) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	held, ok := h.holdings[id]
-	if !ok {
-		return nil // a public door admitted it
+	if !ok || held.public() {
+		return nil
 	}
 	scope, holder, err := tokens.Read(request.Token, held.needs, time.Now())
 	repeats := err == nil && holder == cmp.Or(held.narrower, held.holder)
@@ -160,10 +167,14 @@ func (h *Holders) noteRevoked(id string, refusal error) {
 	h.holdings[id] = held
 }
 
+// of returns the zero holding for a session that needs no token.
 func (h *Holders) of(id string) holding {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.holdings[id]
+	if held := h.holdings[id]; !held.public() {
+		return held
+	}
+	return holding{}
 }
 
 // endIfNarrowed ends a session whose viewer has had time to replace it by one that its token covers.
@@ -193,6 +204,7 @@ func (h *Holders) Enforce() map[string]int {
 	holdings := maps.Clone(h.holdings)
 	h.mu.Unlock()
 	ended := map[string]int{}
+	maps.DeleteFunc(holdings, func(_ string, held holding) bool { return held.public() })
 	for id, held := range holdings {
 		for _, holder := range []signal.Holder{held.holder, cmp.Or(held.narrower, held.holder)} {
 			refusal := h.tokens.CheckHolder(holder)

@@ -172,7 +172,7 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	if ticket.Relayed {
-		d.linkRelay(w.Header(), r, reply.Grant.Answer)
+		d.linkRelay(w.Header(), r, edge, reply.Grant)
 	}
 	w.Header().Set("Spillway-Edge", edge)
 	w.Header().Set("Spillway-Ticket", next)

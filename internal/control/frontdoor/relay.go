@@ -2,6 +2,8 @@ package frontdoor
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -9,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/turnrelay"
 )
 
@@ -19,9 +22,17 @@ func (d *Door) needsRelay(r *http.Request, c caller, query url.Values) bool {
 	return d.config.Relays && r.TLS != nil && (failed || c.ticket.Relayed || query.Get("relay") == "1")
 }
 
+// SessionEnded reports whether all the edges that a relay's pass names say that they do not have its session.
+func (d *Door) SessionEnded(session string) bool {
+	edges, id, _ := strings.Cut(session, "/")
+	_, _, err := callAnyHolder(context.Background(), d, strings.Split(edges, holderSeparator), id, findCall, id)
+	return errors.Is(err, errNoSession)
+}
+
 // linkRelay names the address at which the client has just reached this door.
-func (d *Door) linkRelay(header http.Header, r *http.Request, answer string) {
-	if user, password, ok := turnrelay.Pass(d.config.Tokens.Ring, answer, time.Now()); ok {
+func (d *Door) linkRelay(header http.Header, r *http.Request, edge string, grant signal.Grant) {
+	session := holderList(edge, grant.Backups) + "/" + grant.Session
+	if user, password, ok := turnrelay.Pass(d.config.Tokens.Ring, session, grant.Answer, time.Now()); ok {
 		door := url.URL{Host: r.Host}
 		address := net.JoinHostPort(door.Hostname(), cmp.Or(door.Port(), "443"))
 		header.Add("Link", fmt.Sprintf(`<turns:%s?transport=tcp>; rel="ice-server"; username=%q; credential=%q; credential-type="password"`, address, user, password))

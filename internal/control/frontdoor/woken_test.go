@@ -7,6 +7,7 @@ import (
 
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -16,7 +17,7 @@ func (granted) Local() transport.Local { return transport.Local{} }
 
 func TestAWokenEdgeKeepsNoSeatForADoorThatHasStoppedWaiting(t *testing.T) {
 	closed := false
-	service := SessionService{Holders: &Holders{}, Session: func(string) (Session, bool) { return granted{closable{close: func() { closed = true }}}, true }}
+	service := SessionService{Holders: NewHolders(token.Verifier{}, func(string) (Session, bool) { return nil, false }), Session: func(string) (Session, bool) { return granted{closable{close: func() { closed = true }}}, true }}
 	ctx, stopWaiting := context.WithCancel(t.Context())
 	stopWaiting()
 	_, err := service.admit(ctx, fleet.Edge, holding{}, func() (signal.Grant, error) { return signal.Grant{Session: "late"}, nil })

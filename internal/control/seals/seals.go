@@ -21,6 +21,8 @@ import (
 const (
 	// A key seals tickets for useFor, and is kept until the last of them has expired. Voters make the next when half of that is left.
 	useFor = token.TicketLife / 2
+	// clockSkew is how far ahead the clock of a node that makes a key may be.
+	clockSkew = time.Hour
 	// exchangeEvery is how often a node gives and takes keys unprompted.
 	exchangeEvery = useFor / 72
 	// A node asks for the first time as soon as it knows whom, which it checks every firstInterval.
@@ -38,10 +40,18 @@ type key struct {
 
 func (k key) left() time.Duration { return time.Until(time.Unix(k.Until, 0)) }
 
+// expires drops at once a key that is to be used for longer than any node would. Whoever had a secret could otherwise leave the fleet sealing with its key for good.
+func (k key) expires() time.Time {
+	if k.Until > time.Now().Add(useFor+clockSkew).Unix() {
+		return time.Now()
+	}
+	return time.Unix(k.Until, 0).Add(token.TicketLife)
+}
+
 var rules = replica.Rules[key]{
 	Key:     func(k key) string { return k.ID },
 	Merge:   func(k, _ key) key { return k }, // an ID has only one version
-	Expires: func(k key) time.Time { return time.Unix(k.Until, 0).Add(token.TicketLife) },
+	Expires: key.expires,
 }
 
 // Keys implements token.Seals.

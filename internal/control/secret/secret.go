@@ -63,6 +63,7 @@ func (d *derived) name() string { return hex.EncodeToString(d[naming][:8]) }
 type Ring struct {
 	path      string // empty unless the ring was loaded from a file
 	secrets   atomic.Pointer[[]derived]
+	suspended atomic.Pointer[[]string]  // by their names
 	retiredAt atomic.Pointer[time.Time] // when one was last removed
 	// inForce and lastRead are the file's secrets as they are written. They belong to Reload.
 	inForce, lastRead []string
@@ -136,12 +137,14 @@ func derive(secret string) (keys derived, err error) {
 	return keys, nil
 }
 
-// Keys returns a 32-byte key for each secret, the signing one first.
+// Keys returns a 32-byte key for each secret that is not suspended, the signing one first.
 func (r *Ring) Keys(purpose Purpose) [][]byte {
 	secrets := *r.secrets.Load()
-	keys := make([][]byte, len(secrets))
+	keys := make([][]byte, 0, len(secrets))
 	for i := range secrets {
-		keys[i] = slices.Clone(secrets[i][purpose][:])
+		if i == 0 || !r.suspends(&secrets[i], purpose) {
+			keys = append(keys, slices.Clone(secrets[i][purpose][:]))
+		}
 	}
 	return keys
 }

@@ -2,7 +2,6 @@ package turnrelay
 
 import (
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
@@ -15,17 +14,20 @@ import (
 	"spillway.example/spillway/internal/control/secret"
 )
 
-// A user name is EXPIRY,RANDOM,KEY,ADDRESS,... and its password is a MAC of that. So any door knows whom it may reach, and keeps nothing.
+// A user name is EXPIRY,SESSION,KEY,ADDRESS,... and its password is a MAC of that. So any door knows whom it may reach, and keeps nothing.
 
 const (
-	// passLife outlasts any session, since a client shows its password again whenever it renews its relay.
+	// passLife ends a pass of release 0.8.0, which names no session, and any pass at a door of that release.
 	passLife = 24 * time.Hour
-	// mostPeers keeps a user name within STUN's 512 bytes.
-	mostPeers = 20
+	// longestName is STUN's limit on a user name.
+	longestName = 512
 )
 
-// Pass returns the credentials with which a viewer can reach the edges of one answer, and nothing else. It reports false if the relay could reach none.
-func Pass(ring *secret.Ring, answer string, now time.Time) (user, password string, ok bool) {
+// Pass returns the credentials with which a viewer can reach the edges of one answer, and nothing else, for as long as its session lasts.
+// The session is given as Config.Ended takes it, with a slash and no comma. Pass reports false if the relay could reach no edge.
+func Pass(ring *secret.Ring, session, answer string, now time.Time) (user, password string, ok bool) {
+	key := ring.Keys(secret.Relays)[0]
+	user = fmt.Sprintf("%d,%s,%s", now.Add(passLife).Unix(), session, nameOf(key))
 	var peers []string
 	for line := range strings.Lines(answer) {
 		fields := strings.Fields(line)
@@ -33,12 +35,10 @@ func Pass(ring *secret.Ring, answer string, now time.Time) (user, password strin
 			continue
 		}
 		// Browsers ask for no relay of IPv6.
-		if peer, err := netip.ParseAddrPort(fields[4] + ":" + fields[5]); err == nil && !slices.Contains(peers, peer.String()) && len(peers) < mostPeers {
-			peers = append(peers, peer.String())
+		if peer, err := netip.ParseAddrPort(fields[4] + ":" + fields[5]); err == nil && !slices.Contains(peers, peer.String()) && len(user)+len(peer.String()) < longestName {
+			user, peers = user+","+peer.String(), append(peers, peer.String())
 		}
 	}
-	key := ring.Keys(secret.Relays)[0]
-	user = fmt.Sprintf("%d,%.8s,%s,%s", now.Add(passLife).Unix(), rand.Text(), nameOf(key), strings.Join(peers, ","))
 	return user, passwordOf(key, user), peers != nil
 }
 
@@ -53,7 +53,7 @@ func nameOf(key []byte) string { return passwordOf(key, "")[:6] }
 // password returns that of a user name which has not expired, and whose secret the fleet still has.
 func password(ring *secret.Ring, user string, now time.Time) (string, bool) {
 	fields := strings.SplitN(user, ",", 4)
-	if expires, err := strconv.ParseInt(fields[0], 10, 64); err != nil || len(fields) < 4 || expires < now.Unix() {
+	if expires, err := strconv.ParseInt(fields[0], 10, 64); err != nil || len(fields) < 4 || expires < now.Unix() && sessionOf(user) == "" {
 		return "", false
 	}
 	for _, key := range ring.Keys(secret.Relays) {
@@ -62,6 +62,14 @@ func password(ring *secret.Ring, user string, now time.Time) (string, bool) {
 		}
 	}
 	return "", false
+}
+
+// sessionOf returns the session that a user name is for, or "" if it names none.
+func sessionOf(user string) string {
+	if fields := strings.Split(user, ","); len(fields) > 1 && strings.Contains(fields[1], "/") {
+		return fields[1]
+	}
+	return ""
 }
 
 // peersOf reads a user name that has shown its password.

@@ -3,6 +3,7 @@
 package turnrelay
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -33,6 +34,10 @@ type Config struct {
 	Ring    *secret.Ring
 	Address netip.Addr // that clients are told their relay has. No edge sends to it but in answer to a check, so it need not be exact
 	Most    int        // relays at once
+	// Ended reports whether a session is known to be over. It may wait for other nodes.
+	Ended func(session string) bool
+	// AskEvery is how often that is asked for a relay in use. Zero means the time after which a silent one ends.
+	AskEvery time.Duration
 }
 
 // Relay serves the connections that it is given.
@@ -55,7 +60,7 @@ func New(config Config) (r *Relay, err error) {
 		Realm: realm, StrictAddressFamily: true, LoggerFactory: &logging.DefaultLoggerFactory{Writer: io.Discard},
 		ListenerConfigs: []turn.ListenerConfig{{Listener: listener{r}, RelayAddressGenerator: allocator{r}}},
 		AuthHandler: func(request *turn.RequestAttributes) (string, []byte, bool) {
-			found, ok := password(config.Ring, request.Username, time.Now())
+			found, ok := r.passwordFor(request.SrcAddr, request.Username)
 			return request.Username, turn.GenerateAuthKey(request.Username, request.Realm, found), ok
 		},
 		EventHandler: turn.EventHandler{
@@ -80,6 +85,39 @@ func (r *Relay) take(conn *intake.Sniffed) {
 	case r.taken <- c:
 	case <-r.closed:
 		c.Close()
+	}
+}
+
+// passwordFor returns a user name's password. A connection keeps the one that it began with, so its relay outlasts the secret.
+func (r *Relay) passwordFor(from net.Addr, user string) (found string, ok bool) {
+	r.withClient(from, func(c *client) {
+		if c.user != user || c.password == "" {
+			c.user = user
+			c.password, _ = password(r.config.Ring, user, time.Now())
+		}
+		found = c.password
+	})
+	return found, found != ""
+}
+
+// ended reports whether the session of a user name that has shown its password is over.
+func (r *Relay) ended(user string) bool {
+	session := sessionOf(user)
+	return session != "" && r.config.Ended(session)
+}
+
+// follow closes a relay's socket once its session has ended, unless it is released first.
+func (r *Relay) follow(user string, socket io.Closer, released <-chan struct{}) {
+	for {
+		select {
+		case <-released:
+			return
+		case <-time.After(cmp.Or(r.config.AskEvery, silentFor)):
+		}
+		if r.ended(user) {
+			socket.Close()
+			return
+		}
 	}
 }
 
@@ -114,6 +152,8 @@ type client struct {
 	*intake.Sniffed
 	relay   *Relay
 	address net.Addr
+
+	user, password string // that it last showed, and what goes with that. They belong to the goroutine that reads it
 }
 
 func (c *client) RemoteAddr() net.Addr { return c.address }
@@ -170,6 +210,9 @@ func (allocator) AllocateConn(turn.AllocateConnConfig) (net.Conn, error) { retur
 
 // AllocatePacketConn lets no client choose its port. The library asks without a user when it looks for an even one.
 func (a allocator) AllocatePacketConn(request turn.AllocateListenerConfig) (net.PacketConn, net.Addr, error) {
+	if a.ended(request.UserID) {
+		return nil, nil, errors.New("the pass's session has ended")
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if request.UserID == "" || request.RequestedPort != 0 || a.relays >= a.config.Most || a.passes[request.UserID] >= perPass {
@@ -181,7 +224,10 @@ func (a allocator) AllocatePacketConn(request turn.AllocateListenerConfig) (net.
 	}
 	a.relays++
 	a.passes[request.UserID]++
+	released := make(chan struct{})
+	go a.follow(request.UserID, socket, released)
 	release := sync.OnceFunc(func() {
+		close(released)
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.relays--

@@ -2,6 +2,7 @@ package turnrelay
 
 import (
 	"bufio"
+	"crypto/rand"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -30,10 +31,12 @@ type door struct {
 	*Relay
 	address string
 	trust   *tls.Config
+	over    *endedSessions
 }
 
 func startDoor(t testing.TB, most int, divert bool) door {
-	relay := testkit.Must(New(Config{Ring: testkit.Must(secret.Parse(secret.Generate())), Address: netip.MustParseAddr("127.0.0.1"), Most: most}))
+	sessions := new(endedSessions)
+	relay := testkit.Must(New(Config{Ring: testkit.Must(secret.Parse(secret.Generate())), Address: netip.MustParseAddr("127.0.0.1"), Most: most, Ended: sessions.has, AskEvery: 20 * time.Millisecond}))
 	t.Cleanup(relay.Close)
 	lender := httptest.NewTLSServer(nil) // of its certificate
 	defer lender.Close()
@@ -48,7 +51,7 @@ func startDoor(t testing.TB, most int, divert bool) door {
 		}
 	}()
 	t.Cleanup(func() { server.Close() })
-	return door{t, relay, listener.Addr().String(), &tls.Config{RootCAs: lender.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs}}
+	return door{t, relay, listener.Addr().String(), &tls.Config{RootCAs: lender.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs}, sessions}
 }
 
 func (d door) socket() net.PacketConn {
@@ -59,7 +62,7 @@ func (d door) socket() net.PacketConn {
 
 // pass returns the credentials for an answer that names an edge.
 func (d door) pass(edge net.PacketConn, at time.Time) (user, password string) {
-	user, password, _ = Pass(d.config.Ring, fmt.Sprintf("v=0\r\na=candidate:1 1 udp 1 127.0.0.1 %d typ host\r\n", edge.LocalAddr().(*net.UDPAddr).Port), at)
+	user, password, _ = Pass(d.config.Ring, "edge/"+rand.Text(), fmt.Sprintf("v=0\r\na=candidate:1 1 udp 1 127.0.0.1 %d typ host\r\n", edge.LocalAddr().(*net.UDPAddr).Port), at)
 	return user, password
 }
 
@@ -109,7 +112,7 @@ func TestOnlyAGoodPassGetsARelayAndOnlyAFew(t *testing.T) {
 	d := startDoor(t, perPass+1, true)
 	edge := d.socket()
 	user, password := d.pass(edge, time.Now())
-	expired, itsPassword := d.pass(edge, time.Now().Add(-passLife-time.Minute))
+	expired, itsPassword, _ := Pass(d.config.Ring, "NAMELESS", "a=candidate:1 1 udp 1 127.0.0.1 9 typ host", time.Now().Add(-passLife-time.Minute)) // as release 0.8.0 makes it
 	foreign, theirPassword := startDoor(t, 1, true).pass(edge, time.Now())
 	for _, bad := range [][2]string{{user, "guess"}, {user + "," + d.socket().LocalAddr().String(), password}, {expired, itsPassword}, {foreign, theirPassword}, {"ann", ""}} {
 		if _, _, err := d.allocate(bad[0], bad[1]); err == nil {
@@ -138,7 +141,7 @@ func TestOnlyAGoodPassGetsARelayAndOnlyAFew(t *testing.T) {
 
 func TestAPassNamesEachUDPAddressOfIPv4Once(t *testing.T) {
 	const lines = "a=candidate:1 1 UDP 9 192.0.2.1 5004 typ host\r\na=candidate:2 1 tcp 8 192.0.2.1 80 typ host\r\na=candidate:3 1 udp 7 2001:db8::1 5004 typ host\r\na=candidate:101 1 udp 6 192.0.2.2 5004 typ host\r\n"
-	user, _, _ := Pass(testkit.Must(secret.Parse(secret.Generate())), lines+lines, time.Now())
+	user, _, _ := Pass(testkit.Must(secret.Parse(secret.Generate())), "edge/1", lines+lines, time.Now())
 	if got := peersOf(user); !slices.Equal(got, []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:5004"), netip.MustParseAddrPort("192.0.2.2:5004")}) {
 		t.Errorf("it names %v", got)
 	}

@@ -117,6 +117,9 @@ func (j *judge) layout() {
 		if loss.Obstacle != "" {
 			j.warn("zone "+cmp.Or(loss.Zone, "(none)"), "its loss would not be survived: "+loss.Obstacle, "Lay the zones out as docs/run/fleet.md says.")
 		}
+		if loss.LosesMajority {
+			j.warn("zone "+cmp.Or(loss.Zone, "(none)"), "its loss would leave no majority of the voters, so nobody could be revoked", "Spread the voters over three zones.")
+		}
 	}
 	if len(j.Senders) == 0 {
 		j.warn(wholeFleet, "nobody is sending, so no encoder has been checked", "Start the event's encoders, and check again.")

@@ -101,10 +101,11 @@ type Node struct {
 
 // Setup has those of a node's flags that a check judges.
 type Setup struct {
-	Voters       int  `json:"voters"`
-	ReserveEdges int  `json:"reserve_edges,omitempty"`
-	Public       bool `json:"public,omitempty"`
-	NoMigration  bool `json:"no_migration,omitempty"`
+	Voters       int      `json:"voters"`
+	VoterNames   []string `json:"voter_names,omitempty"` // of those that it has met; none from release 0.8.0
+	ReserveEdges int      `json:"reserve_edges,omitempty"`
+	Public       bool     `json:"public,omitempty"`
+	NoMigration  bool     `json:"no_migration,omitempty"`
 }
 
 // Capacity is what the operator has stated of an edge's path. A rate of zero is unknown.

@@ -17,6 +17,8 @@ type ZoneLoss struct {
 	Covered int `json:"covered"`
 	// Obstacle says why the rest of the fleet could not serve them. It is empty if it could.
 	Obstacle string `json:"obstacle,omitempty"`
+	// LosesMajority says that too few voters would be left to revoke anybody, or to allow keyframe requests.
+	LosesMajority bool `json:"loses_majority,omitempty"`
 	// HighestLayer is the highest, from 0, that the other edges' links would then carry for everyone. It is nil if no known limit would lower a layer.
 	HighestLayer *int `json:"highest_layer,omitempty"`
 	// Interrupted are the streams that have all their senders there. They go on once a sender has published again.
@@ -74,7 +76,25 @@ func lossOf(zone string, nodes []Node, zones int) ZoneLoss {
 	default:
 		loss.HighestLayer = highestLayer(nodes, others)
 	}
+	left, all := votersOutside(zone, nodes)
+	loss.LosesMajority = all > 0 && left <= all/2
 	return loss
+}
+
+// votersOutside returns how many voters run outside a zone, and how many there are. It goes by the node that has met the most, and gives zeros if none names any.
+func votersOutside(zone string, nodes []Node) (left, all int) {
+	var names []string
+	for _, n := range nodes {
+		if n.Setup != nil && len(n.Setup.VoterNames) > len(names) {
+			names, all = n.Setup.VoterNames, n.Setup.Voters
+		}
+	}
+	for _, n := range nodes {
+		if n.Zone != zone && n.State != Unreachable && n.State != Stopped && slices.Contains(names, n.Name) {
+			left++
+		}
+	}
+	return left, all
 }
 
 // highestLayer estimates the highest layer on which some edges' links carry the viewers of all nodes. It returns nil if they carry all that is wanted.
@@ -132,6 +152,9 @@ func (loss ZoneLoss) describe() string {
 		return "not survived: " + loss.Obstacle
 	}
 	text := "survived"
+	if loss.LosesMajority {
+		text = "not survived by a majority of the voters, so nobody could be revoked; its viewers are served"
+	}
 	if loss.HighestLayer != nil {
 		text += fmt.Sprintf(", on layer %d at most", *loss.HighestLayer)
 	} else if loss.Viewers > 0 {
