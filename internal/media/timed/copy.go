@@ -16,7 +16,7 @@ type Copy struct {
 	// Kept, Latest and Digest describe that node's log, so that another can tell that it lacks earlier messages.
 	Kept   int    `codec:",omitempty"`
 	Latest uint64 `codec:",omitempty"`
-	Digest uint64 `codec:",omitempty"` // zero from a keeper, whose log may have gaps, and from 0.7.1
+	Digest uint64 `codec:",omitempty"` // zero from a keeper, whose log may have gaps
 	// Delivered is the serial number up to which no message is owed to viewers.
 	Delivered uint64 `codec:",omitempty"`
 	// Unsaved marks a post that the origin on air could not write to its disk.

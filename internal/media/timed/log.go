@@ -124,5 +124,5 @@ func (l Log) Export(now mono.Time) (messages []Aged) {
 // Aged is an Entry between nodes, which share no clock.
 type Aged struct {
 	Message Message
-	Age     time.Duration // origins of 0.7.1 judge by this what is owed
+	Age     time.Duration
 }

@@ -61,12 +61,8 @@ func (s *Stream) take(now mono.Time, theirs Copy, onAir bool) {
 		serial := aged.Message.Serial
 		s.Add(Entry{Message: aged.Message, At: now.Add(-aged.Age), Overtaken: onAir && serial < s.Log().Latest().Serial, Delivered: serial <= theirs.Delivered})
 	}
-	if onAir {
-		return
-	}
-	s.NoteDelivered(theirs.Delivered)
-	if log := s.Log(); theirs.Sending && theirs.Kept > 0 && theirs.Digest == 0 && len(log) > KeysKept { // an origin of 0.7.1, which owes no more
-		s.NoteDelivered(log[len(log)-KeysKept-1].Serial)
+	if !onAir {
+		s.NoteDelivered(theirs.Delivered)
 	}
 }
 

@@ -102,7 +102,7 @@ func (s *Service) keepPanel(ctx context.Context) {
 			return
 		}
 		present, origins := storedPanel{At: time.Now()}, s.config.Running(fleet.Origin)
-		for _, name := range s.whoKeepHistories(standIns(s.config.Peers)) {
+		for _, name := range standIns(s.config.Peers) {
 			present.Seats = append(present.Seats, seat{name, s.config.Fleet.AddrOf(name), slices.Contains(origins, name)})
 		}
 		// A disk that fails is reported by the writes of the histories.

@@ -42,8 +42,6 @@ type Fleet interface {
 type panel []string
 
 // choosePanel returns the voters, or if those are too few, the members that stand in.
-// It leaves out those that take no side: the stopped, and those of a release that keeps no histories.
-// An origin that does not know of a stop only asks more of itself.
 func (s *Service) choosePanel() (seats panel) {
 	voters := s.config.Fleet.Voters()
 	for _, voter := range voters {
@@ -62,15 +60,7 @@ func (s *Service) choosePanel() (seats panel) {
 			seats = standIns(s.config.Peers)
 		}
 	}
-	return s.whoKeepHistories(seats)
-}
-
-func (s *Service) whoKeepHistories(seats panel) panel {
-	view := s.config.Members()
-	return seats.without(func(name string) bool {
-		member, met := view.Find(name)
-		return met && !member.KeepsHistories
-	})
+	return seats
 }
 
 // standIns returns the first members that a node lists: origins, then relays, then the rest.
