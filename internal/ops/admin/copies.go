@@ -26,15 +26,23 @@ const (
 )
 
 // keepers returns those of some members that keep the fleet's records: the first few origins, and then other nodes if these are fewer than least.
+// Where least is leastKeepers and all of those share a zone, it adds the first member of another.
 func keepers(members []fleet.Member, least, most int) (names []string) {
+	zones := map[string]bool{}
+	add := func(member fleet.Member) { names, zones[member.Zone] = append(names, member.Name), true }
 	for _, member := range members {
 		if member.Has(fleet.Origin) && len(names) < most {
-			names = append(names, member.Name)
+			add(member)
 		}
 	}
 	for _, member := range members {
 		if !member.Has(fleet.Origin) && len(names) < least {
-			names = append(names, member.Name)
+			add(member)
+		}
+	}
+	for _, member := range members {
+		if least >= leastKeepers && len(zones) == 1 && !zones[member.Zone] {
+			add(member)
 		}
 	}
 	return names

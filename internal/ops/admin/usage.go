@@ -51,7 +51,8 @@ func (c *Collector) KeepUsage(ctx context.Context) {
 
 // Usage returns every broadcast's, by name. It is on this node's disk and the keepers' first, so a later reading is lower only if it reaches none of those.
 func (c *Collector) Usage(ctx context.Context) (all []status.Usage, unreached []string, err error) {
-	asked := slices.Concat(c.others.Running(fleet.Origin), keepers(c.others.Members().Alive, leastKeepers, 0))
+	alive := c.others.Members().Alive
+	asked := slices.Concat(c.others.Running(fleet.Origin), keepers(alive, leastKeepers, 0), keepers(alive, leastKeepers, collectingOrigins))
 	slices.Sort(asked)
 	asked = slices.Compact(asked)
 	unreached = c.usage.PullAll(ctx, asked)
