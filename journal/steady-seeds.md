@@ -74,3 +74,22 @@ What is left of `collapse-goodbyes` is a repair that is lost too, when TCP repea
 
 `surge-processor` failed one seed of 300. A starved shard stamps its packets early, and nine viewers' false waits made a group that began at a third of its load. For a second after that, a new group now waits for its first measurement.
 The wrong guesses were the viewer's own pacer, and a late shard's missed turns.
+
+## The rates of 0.8.0, and what was done about them
+
+The machine was shared, which changes nothing in virtual time. Each figure is of the seeds from 1 on.
+
+| Schedule | 0.8.0 | After | Cause |
+|---|---|---|---|
+| `narrows-under-a-few` | 31 of 200 | 0 of 200 | [Repairs starved the ticks](bugs/first-limit-silences-a-few.md) |
+| `narrows-deep` | 4 of 200 | 1 of 200 | [A deep queue drained too slowly](bugs/deep-queue-keeps-collapsing.md) |
+| `thin-sessions-outgrow-a-path` | 2 of 200 | 0 of 200 | [The last sessions waited in vain for a proof](bugs/evening-out-beside-a-cut-edge.md) |
+| `mobile-links` | 3 of 200 | 3 of 600, of which only the first 7.5 s were run | [The edge's checks came just too late](bugs/burst-in-a-browsers-handshake.md) |
+| `collapse-goodbyes` | 4 of 60 | 2 of 100 | See below |
+| `medley` | Not run | 4 of 2,700 runs, in three seeds. Not fixed | See below |
+
+In the traced seed of `collapse-goodbyes`, a repair was lost twice, and the third was refused by the rule against a picture that drifts behind. That rule is for a thin link, so it now rests while a crowd's goodbyes overrun the path, and repairs then get the most grace.
+More grace alone had changed neither of two failing seeds. Some seeds fail long before the goodbyes, as the crowd arrives.
+
+In `medley`, a late newcomer twice heard `queued` from one edge, while the others were full by their own count and used only half of a stated link of 4 Mbit/s. A seed of 0.8.0 heard `full` in the same state.
+The third was a viewer who was seated at an edge that was cut from its viewers, behind swamped doors.

@@ -17,6 +17,7 @@ func init() {
 	schedules["full-of-added-lines"] = schedule{linesOutgrowALink, 3}
 	schedules["full-beside-hidden-players"] = schedule{fullBesideHiddenPlayers, 2}
 	schedules["full-of-stock-players"] = schedule{narrowsUnderStockPlayers, 3}
+	schedules["full-host-stalls"] = schedule{hostStalls, 4}
 }
 
 // startStatedEdge starts one edge without a door, whose link is truly stated.
@@ -110,4 +111,25 @@ func narrowsUnderStockPlayers(w *world) {
 	w.waitOut(crowd, 25*time.Second, "stays dark after the path has widened", func(v *watcher) bool { return !v.watchesAt(now()) })
 	w.expect(crowd, 0, "stays dark after the path has widened", func(v *watcher) bool { return !v.watchesAt(now()) })
 	w.viewers = nil // P6 cannot hold on such a path, and a stock player can be told no reason
+}
+
+// hostStalls has the link of a nearly full edge run at half its rate or less for about half a second, as on a host that steals time.
+// Its viewers have no lower layer.
+func hostStalls(w *world) {
+	const onWire = 230e3
+	l := twoEdges(stream{frameRate: 15, bitrates: [...]int{200_000, 200_000, 200_000}}, 100*time.Millisecond, simnet.Path{})
+	l.edges, l.doors, l.path = 1, 1, simnet.Path{Bitrate: 20e6, Queue: between(w, 50*time.Millisecond, 200*time.Millisecond)}
+	l.maxMbit = oneOf(w, 20, 20, 0)
+	w.start(l)
+	crowd := w.arrive(int(between(w, 0.65, 0.75)*l.path.Bitrate/onWire), 8*time.Second)
+	time.Sleep(between(w, 18*time.Second, 18*time.Second+groupLength))
+	crowd = crowd.watchingAt(now()) // an unstated path may have no room for the last few
+	began, slow := now(), l.path
+	slow.Bitrate *= between(w, 0.25, 0.5)
+	w.edges[0].machine.SetPath(slow)
+	time.Sleep(between(w, 400*time.Millisecond, 600*time.Millisecond))
+	w.edges[0].machine.SetPath(l.path)
+	time.Sleep(8 * time.Second)
+	w.expect(crowd, 0, "was sent away", func(v *watcher) bool { return len(v.sessions) > 1 || !v.watchesAt(now()) })
+	w.keepPicture(crowd, since(began), longestStall)
 }

@@ -15,7 +15,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [Video that comes after its audio lengthens a takeover between a gateway's sessions](late-video-lengthens-a-twins-takeover.md)
-- [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [An edge with a poor link is left late](narrowed-edge-is-left-late.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
@@ -28,7 +27,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
-- [A host that stalls makes an edge send viewers away](stalled-host-sheds-viewers.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
@@ -75,6 +73,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
+- [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
 - [A viewer is moved again before its slow side stream has resumed](moved-again-before-a-slow-keyframe.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
@@ -709,6 +708,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Keyframes went out with the parameter sets of another size](stale-parameter-sets.md)
 - [The wrong nodes were blamed for an old list](stale-revocations.md)
 - [A feed's stall of over 2 s made the gateway kill a healthy ffmpeg](stalled-feed-kills-ffmpeg.md)
+- [A host that stalled made an edge send viewers away](stalled-host-sheds-viewers.md)
 - [A stalled sender that published again repeated pictures](stalled-sender-returns.md)
 - [A standby shares its primary's origin, and nothing says so](standby-beside-its-primary.md)
 - [A standby at the primary's origin had no metrics, and paged as it took over](standby-in-the-primarys-series.md)

@@ -16,3 +16,5 @@ Its audio stops too. With thin lowest layers audio is a third of what a session 
 **Cost.** A stock player that would have asked again at its session's end now waits for this edge or its backups, and hears no reason.
 
 **Test.** The schedule `full-of-stock-players`.
+
+In one seed of 200 the narrowed path overflowed twice at one rate, and so passed for a token bucket, whose rate is held for 40 s. A path that sustained 1.5 times that rate a few groups earlier is now taken to have narrowed. All 200 then passed, and 4 of 4 fail without the fix.

@@ -23,4 +23,4 @@ Other newcomers lose their request or their handshake in the overflow itself, wh
 **Tests.** `TestAnOfferThatIsShedLosesItsSeatAndIsEndedOnceItConnects` in `edge`. `TestKnownIssues/a-brief-narrowing-darkens-a-few` is expected to fail.
 
 **A later try.** [The bound on a path's queue](deep-queue-keeps-collapsing.md) changes nothing here: of 32 seeds, 23 have a long gap, where 24 had, and 16 have a dark newcomer, as before.
-With a bound of 150 ms and quicker cuts, the dark newcomers fell to 11 seeds, but the gaps rose to 30. The edge sheds over half of its viewers about half a second after the path has widened, before any probe has tried it. Probing before shedding was not tried.
+With a bound of 150 ms and quicker cuts, the dark newcomers fell to 11 seeds, but the gaps rose to 30. The edge sheds over half of its viewers about half a second after the path has widened, before any probe has tried it. It now [tries the old rate once](stalled-host-sheds-viewers.md) before it sheds, which helps only if the path has widened by then.

@@ -56,6 +56,18 @@ A window on unacknowledged bytes that is always in force, in place of the estima
 
 **Cost.** One more addition for each send. If over half of an edge's viewers fall steadily behind by 200 ms on their own machines, an unstated path is cut sooner than before.
 
+**Draining a deep queue.** A keyframe can fill a queue of 1.3 s at once. The edge's reports to its feed then stand in it too, and the edge goes unfed for over a second. At half the pace that queue took 3 s to drain, and the keyframe that came with the feed's return waited for that.
+Behind a queue of over 200 ms the pace is now a tenth of the limit's bits, until the forecast is under 200 ms. The packets are not reduced, since the viewers' requests take most of those.
+
+| Pace behind a deep queue | Seeds of `narrows-deep` that fail, of 200 |
+|---|---|
+| Half, before [the repairs were bounded](first-limit-silences-a-few.md); after | 4; 7 |
+| A quarter, until the forecast is empty | 4 |
+| A tenth, likewise | 3 |
+| A tenth, until it is under 200 ms | 1 |
+
+On eight hard seeds, slowing down as soon as reports showed a shared queue of 250 ms gained nothing. In the seed that is left, a queue of 1.46 s fills at a keyframe, and two viewers of 95 freeze for just over 3 s.
+
 **Open.** Where the lowest layers take about 95% of the path, a few viewers are sent away, and a keyframe's backlog can make all skip a group. On processes, freezes of 1 to 2 s also recur for up to 20 s where they take less.
 Behind a short queue, a narrowing can cost two keyframes, so that some viewers freeze for over 3 s.
 Since [cuts judge the lowest layers by their true size](short-queue-sheds-viewers-who-fit.md), 6 of 60 seeds show that, so its expected failure has [a schedule of its own](../steady-seeds.md#searches-for-known-issues).

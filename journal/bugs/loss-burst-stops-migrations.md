@@ -2,7 +2,7 @@
 
 Ids: N18 of f187c207
 
-State: open
+State: partly fixed
 
 In `scale/event` without `edge_rate`, an edge is paused 10 s after all viewers have lost 2% of their packets. In both runs on real machines, its backup refused all of our own clients as `queued: the edge's path is booked`:
 543 of 866 sessions, and 982 of 1,504. They asked again, with gaps of up to 3.8 s. The same fault before the loss, or 18 s after it, migrated everyone. The path was loopback.
@@ -17,3 +17,5 @@ Six simulated runs did not show it. They had 130 to 180 viewers on two edges, of
 
 **A try that failed.** We let our own clients migrate beyond the proven room, at the pace of offers, if no limit was known and no recent burst had met a queue. The test's schedule went from 8 failing seeds of 8 to none.
 But a narrow path with a queue of 20 ms can look the same. `collapse-kill-one` then broke P5 or P6 in 2 seeds of 2, and `narrow-backup` failed 1 of 8, where both had passed all.
+
+**What helped.** They are taken at that pace only after they have waited 1 s for the path to prove itself, and only if it has no limit that is stated or found. The test's schedule then fails 3 seeds of 40, where the last 3 to 19 of 220 sessions run out of time. It now searches 150 seeds.

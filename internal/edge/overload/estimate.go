@@ -23,12 +23,12 @@ func (p *path) mayHaveWidened() bool {
 }
 
 // mayFit reports whether it is too early to send viewers away whose lowest layers have some load.
-// A limit may be on trial. Or it may be new, and too little only beside the repairs of its overflow, and by what a first measurement errs,
+// A limit may be on trial, or await a retry. Or it may be new, and too little only beside the repairs of its overflow, and by what a first measurement errs,
 // which is more for packets, and more until a probe has run into it.
 func (p *path) mayFit(lowest load) bool {
 	fresh := p.enforced() && p.cutAt > 0 && p.present-p.waryFrom < slotsIn(2*group) && !p.requests.crowd(p.capacity())
 	untried := p.pacer.unsure && !p.narrowed() && !p.shaper.bounds(p.present) && max(lowest[bits], lowest[packets]) < near
-	return p.onTrial() || fresh && untried || fresh && lowest[bits] < 1 && (lowest[packets] < 1 || lowest[packets] < near && p.cutAt == p.waryFrom)
+	return p.onTrial() || p.awaitsRetry() || fresh && untried || fresh && lowest[bits] < 1 && (lowest[packets] < 1 || lowest[packets] < near && p.cutAt == p.waryFrom)
 }
 
 // nameEstimates marks the limits in a decision that rest neither on the stated capacity nor on a confirmed measurement

@@ -8,6 +8,8 @@ import (
 const (
 	// The pace cycles as BBR's does: it probes for an Interval, drains the queue that this made, and cruises for cruiseFor.
 	probeGain, drainGain, cruiseGain, cruiseFor = 1.2, 0.85, 0.96, 6
+	// Behind a queue that is beyond the allowance, the pace is deepDrainGain. Sending more brings no frame sooner, and keeps the edge's reports from its feed.
+	deepDrainGain = 0.1
 	// A settled limit is probed by settledGain, which a queue of fullQueue holds.
 	settledGain = 1 + float64(fullQueue)/float64(Interval)
 	// It cruises only so much faster than the viewers need, since others use the path too, such as a crowd at the front door.
@@ -50,6 +52,11 @@ func (p *pacer) next(capacity, sent, need Rate, behind bool) Rate {
 		gain = settledGain
 	}
 	switch p.resting--; {
+	case p.queued >= allowance:
+		if p.queued -= time.Duration((1 - deepDrainGain) * float64(Interval)); p.queued < allowance {
+			p.queued = 0 // a deep queue is a forecast, and seldom too short
+		}
+		return Rate{capacity.Bits * deepDrainGain, capacity.Packets}
 	case p.queued >= Interval/2:
 		p.queued -= Interval / 2
 		return capacity.Times(0.5)

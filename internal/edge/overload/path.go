@@ -68,6 +68,7 @@ type path struct {
 	enforcedAt        int64
 	fellAt            int64   // the latest cut that was more than a correction
 	probedAt          int64   // the latest in which the pace was beyond the limit
+	retryAt           int64   // the first of the latest retry
 	cutWith           Rate    // what was served at the last cut
 	measured          stretch // by the last cut, if the backlog caused it
 	// waryFrom is the first cut of the latest overflow, which may take several within a group.
@@ -184,7 +185,7 @@ func (p *path) swamped(to int64) bool {
 func (p *path) pace(s *Sample, need Rate, behind bool) Rate {
 	switch {
 	case p.enforced():
-		return p.requests.makeWay(p.nextPace(s, need, behind), need)
+		return p.requests.makeWay(p.nextPace(s, need, behind).atLeast(p.retry()), need)
 	case p.provisional:
 		return p.nextPace(s, need, behind).atLeast(p.lowest.Plus(need.minus(p.allotted).atLeast(Rate{})).Times(outrunBy))
 	case p.present-p.overflowAt < 2*window && p.audience >= p.quorum(s.Viewers) && p.stated == Rate{}:

@@ -64,6 +64,8 @@ func (s *shaper) overflowed(at int64, rate, capacity Rate) {
 	again := relapsed || alike && (s.bounds(at) || above(was.left) && at-was.until < slotsIn(firstHold))
 	narrowed := narrowedBy*rate.Bits <= slices.Max(was.carried[:])
 	switch outgrown := !narrowed && was.carried[1] > 0 && rate.Bits >= max(was.carried[0], was.carried[1]) && at-was.until >= slotsIn(firstHold); {
+	case min(was.carried[3], was.carried[4]) > disproofRatio*rate.Bits: // it sustained far more before all this, so it has narrowed, and may widen as soon
+		s.hold = 0
 	case again:
 		s.hold = min(max(2*s.hold, firstHold), longestHold)
 	case outgrown:

@@ -32,16 +32,15 @@ func (tx *Sender) repairable(now mono.Time, s *stream, seq uint16) *media.Frame 
 	if f == nil || s.drift.forgoes(f) {
 		return nil
 	}
-	if s.frames.Stale(now, f, transit) && !s.mends(f) && s.drift.slides(tx.delivery(now, s, f)) {
+	overrun := now.Sub(mono.Time(tx.shared.overrunAt.Load())) < overrunOutlasted // it passes sooner than a picture could drift
+	if !overrun && s.frames.Stale(now, f, transit) && !s.mends(f) && s.drift.slides(tx.delivery(now, s, f)) {
 		s.drift.forgone = f
 		return nil
 	}
 	switch behind := tx.shared.behind(); {
 	case behind && s.outdated(f): // it gets no grace
-	case tx.sharesDelay():
+	case tx.sharesDelay(), overrun:
 		transit -= ampleGrace
-	case behind && now.Sub(mono.Time(tx.shared.overrunAt.Load())) < overrunOutlasted:
-		transit -= min(tx.repairGrace(), snugGrace)
 	case behind && tx.shared.Stated.NoDoor && !tx.shard.inDebt() && !tx.shared.Decided().Measured:
 		// No crowd can deepen this edge's lag, and repairs are few.
 		// It was that lag that made the viewer notice the loss late. Refused, it would ask ten times more.
