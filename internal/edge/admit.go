@@ -232,8 +232,12 @@ func (e *Edge) match(request signal.WatchRequest, offered *offer.Viewer) (notLiv
 			continue
 		}
 		decoder := sender.DecoderOf(offered, i)
-		if codecs := p.Codecs(); codecs != 0 && codecs&decoder.Codecs == 0 {
+		decoder.Layers = uint8(min(request.Terms.Layers, media.MaxLayers))
+		if codecs := p.Codecs(); codecs != 0 && codecs&decoder.Codecs == 0 || p.Bars(decoder) {
 			noCodec = signal.Refuse(signal.UnsupportedCodec, "%s is sent as %v, which the offer does not have (H264 with packetization-mode=0 does not count)", wanted.Stream, codecs)
+			if codecs&decoder.Codecs != 0 {
+				noCodec = signal.Refuse(signal.UnsupportedCodec, "the layers of %s that the token allows are sent as %v, which the offer does not have", wanted.Stream, codecs&^decoder.Codecs)
+			}
 			if undecodable = append(undecodable, wanted.Stream); !offered.TakesSome {
 				return nil, nil, noCodec
 			}

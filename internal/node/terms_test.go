@@ -233,7 +233,11 @@ func TestHLSKeepsToATokensTerms(t *testing.T) {
 			f.expect(get(top, jwt.MapClaims{}), 200, "")
 			f.expect(get(top, medium), 403, signal.Forbidden)
 			f.expect(get(top+"max_layer=2&", medium), 403, signal.Forbidden)
-			f.expect(get(top+"max_layer=1&", jwt.MapClaims{}), 403, signal.Forbidden) // or a cache would have it under the other's address
+			if edited := get(top+"max_layer=1&", jwt.MapClaims{}); prefix != "" { // or a cache would have it under the other's address
+				f.expect(edited, 403, signal.Forbidden)
+			} else { // an index may have given this address before the sender changed
+				f.expect(edited, 404, signal.NotFound)
+			}
 		}
 		for query, status := range map[string]int{"": 403, "max_layer=2&": 403, "max_layer=1&": 204, "max_layer=0&": 204, "max_layer=x&": 400} {
 			if got := get("access?"+query, medium); got.status != status {

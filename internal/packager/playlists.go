@@ -303,6 +303,9 @@ func (p *Packager) livePlaylist(ctx context.Context, request frontdoor.PlaylistR
 		return nil, signal.Refuse(signal.NotFound, "the sender no longer sends this layer; take another, or start again from index.m3u8")
 	}
 	if s.read(func(state *hls.Stream) { err = checkLayer(state.Allowed(request.Layers), request, rendition) }); err != nil {
+		if !request.Narrowed { // the sender's layers may have changed since its index, and players take a 403 as final
+			err = signal.Refuse(signal.NotFound, "%s; start again from index.m3u8", signal.AsRefusal(err).Detail)
+		}
 		return nil, err
 	}
 	if progress == hls.TooFar {

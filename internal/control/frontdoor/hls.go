@@ -49,6 +49,8 @@ type PlaylistRequest struct {
 	Query  url.Values
 	Scope  token.Scope
 	Layers int // how many of the lowest may be served; zero for all
+	// Narrowed says that the address allows more layers than its token, so no index has given it to this viewer.
+	Narrowed bool
 }
 
 // routeHLS adds the /hls/ addresses. Their requests wait for parts, so they are counted apart from offers.
@@ -113,7 +115,7 @@ func (p *PlaylistRequest) limitLayers() error {
 		if p.Name == "" { // a cache asks, and would then serve its copy of any layer
 			return signal.Refuse(signal.Forbidden, "the token allows only addresses with %s=%d or lower", MaxLayerParameter, allowed-1)
 		}
-		p.Layers = allowed
+		p.Layers, p.Narrowed = allowed, true
 		p.Query.Set(MaxLayerParameter, strconv.Itoa(allowed-1))
 	}
 	return nil

@@ -51,7 +51,7 @@ func (c *Cursor) LacksCodec() bool {
 	if c.publication == nil || c.publication.Codecs() == 0 {
 		return false
 	}
-	return c.publication.Codecs()&c.decoder.Codecs == 0 || c.decoder.Layers > 0 && c.publication.ladders.Load().whole && len(c.Layers()) == 0
+	return c.publication.Codecs()&c.decoder.Codecs == 0 || c.publication.ladders.Load().bars(&c.chooser)
 }
 
 // ReviewLadder has the layers of other codecs stand in for those that have stopped. Call it before choosing among Layers.

@@ -26,7 +26,8 @@ type ladders struct {
 	codecOf [media.VideoTracks]media.Codec
 	deep    slots                  // the layers of over 8 bits, if there are several codecs
 	within  [media.MaxLayers]slots // the layers up to each of media.Ranks
-	whole   bool                   // every layer that the sender has offered is there
+	unseen  media.Codecs           // those of which the sender has offered a layer that is not there
+	sure    [media.MaxLayers]slots // likewise, without the guess that unseen layers are lower
 	// merged has the ladder for every set of usable layers, so that no viewer needs a list of its own. It is nil if there is nothing to choose.
 	merged *[1 << media.VideoTracks][]*Track
 }
@@ -45,7 +46,7 @@ func newLadders(p *Publication, key *media.Frame) *ladders {
 	slices.SortStableFunc(l.all, func(a, b *Track) int {
 		return cmp.Or(cmp.Compare(a.pixels.Load(), b.pixels.Load()), cmp.Compare(a.Rate(), b.Rate()))
 	})
-	l.rank(key)
+	l.rank()
 	if l.dearest = l.all; l.codecs.Len() <= 1 && len(l.all) <= media.MaxLayers {
 		return l
 	}

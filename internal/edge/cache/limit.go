@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"math/bits"
 	"slices"
 
 	"spillway.example/spillway/internal/media"
@@ -10,18 +11,30 @@ import (
 
 const allSlots slots = 1<<media.VideoTracks - 1
 
-// rank fills in within and whole, after a keyframe.
-func (l *ladders) rank(key *media.Frame) {
-	l.whole = len(l.all) >= l.offered(key)
+// rank fills in within, sure and unseen.
+func (l *ladders) rank() {
+	l.unseen = l.codecs &^ l.codecsOf(allSlots)
 	rungs := make([]media.Rung, len(l.all))
 	for i, layer := range l.all {
-		rungs[i] = media.Rung{Codec: l.codecOf[layer.slot], Pixels: int(layer.pixels.Load()), Rate: layer.Rate(), Offered: layer.told}
+		rungs[i] = media.Rung{Codec: l.codecOf[layer.slot], Pixels: int(layer.pixels.Load()), Rate: layer.Rate()}
 	}
-	for i, rank := range media.Ranks(rungs) {
-		for ; rank < media.MaxLayers; rank++ {
-			l.within[rank] |= 1 << l.all[i].slot
+	l.sure = l.slotsUpTo(media.Ranks(rungs))
+	for i, layer := range l.all {
+		codec := media.CodecsOf(rungs[i].Codec)
+		if rungs[i].Offered = layer.told; layer.told > bits.OnesCount8(uint8(l.slotsOf(codec))) {
+			l.unseen |= codec
 		}
 	}
+	l.within = l.slotsUpTo(media.Ranks(rungs))
+}
+
+func (l *ladders) slotsUpTo(ranks []int) (sets [media.MaxLayers]slots) {
+	for i, rank := range ranks {
+		for ; rank < media.MaxLayers; rank++ {
+			sets[rank] |= 1 << l.all[i].slot
+		}
+	}
+	return sets
 }
 
 // permitted returns the layers that a viewer may have. While none that it decodes is running, the lowest that is stands in.
@@ -30,8 +43,8 @@ func (l *ladders) permitted(c *chooser) slots {
 	if c.decoder.Layers == 0 {
 		return allSlots
 	}
-	allowed, own := l.within[c.decoder.Layers-1], l.slotsOf(c.decoder.Codecs)
-	if allowed&own&^c.stopped != 0 || allowed&own == 0 && allowed&^c.stopped != 0 && l.whole {
+	allowed, sure, own := l.within[c.decoder.Layers-1], l.sure[c.decoder.Layers-1], l.slotsOf(c.decoder.Codecs)
+	if allowed&own&^c.stopped != 0 || sure&own == 0 && sure&^c.stopped != 0 {
 		return allowed
 	}
 	if lowest := slices.IndexFunc(l.all, (own &^ c.stopped).has); lowest >= 0 {
@@ -39,6 +52,14 @@ func (l *ladders) permitted(c *chooser) slots {
 	}
 	return allowed
 }
+
+// bars reports whether a viewer's limit leaves it nothing that it decodes, although all that it decodes has been seen.
+func (l *ladders) bars(c *chooser) bool {
+	return c.decoder.Layers > 0 && len(l.all) > 0 && l.unseen&c.decoder.Codecs == 0 && len(l.choose(c)) == 0
+}
+
+// Bars is the same for a new viewer.
+func (p *Publication) Bars(d Decoder) bool { return p.ladders.Load().bars(&chooser{decoder: d}) }
 
 // codecsOf returns those of some layers.
 func (l *ladders) codecsOf(set slots) (codecs media.Codecs) {

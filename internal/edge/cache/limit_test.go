@@ -60,11 +60,20 @@ func TestALimitedViewerGetsTheLowestThatRunsOnlyUntilItsOwnIsBack(t *testing.T) 
 }
 
 func TestOfferingOnlyTheTopLayersCodecDoesNotPassALimit(t *testing.T) {
-	s := twoLadders(t, "d1 d2 d3 c3")
-	s.told = 1
-	s.run(10)
-	w := s.joinWith(Decoder{Codecs: media.CodecsOf(cheap), Layers: 1})
-	if w.follow(100, 2); len(w.frames) > 0 || !w.LacksCodec() {
-		t.Errorf("it has %d frames, and lacks a codec: %v", len(w.frames), w.LacksCodec())
+	for _, names := range []string{"d1 d2 d3 c3", "d1 d2 c3"} {
+		s := twoLadders(t, names)
+		for range 10 {
+			s.now = s.now.Add(frameTime)
+			for rank, l := range s.layers {
+				s.told = map[media.Codec]uint8{dear: 3, cheap: 1}[l.codec]
+				s.emit(rank, l)
+			}
+			s.frame++
+		}
+		decoder := Decoder{Codecs: media.CodecsOf(cheap), Layers: 1}
+		w := s.joinWith(decoder)
+		if w.follow(30, 2); len(w.frames) > 0 || !w.LacksCodec() || !w.Publication().Bars(decoder) {
+			t.Errorf("of %s it has %d frames, and lacks a codec: %v", names, len(w.frames), w.LacksCodec())
+		}
 	}
 }

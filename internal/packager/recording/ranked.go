@@ -17,8 +17,15 @@ func (r *Recording) Ranked() (*Recording, error) {
 		t := &r.takes[i]
 		var slots []hls.Rendition
 		var ladder []media.Rung
+		expired := 0
 		for slot, own := range r.playable(t) {
-			if !hls.Rendition(slot).IsVideo() || len(own) == 0 {
+			if !hls.Rendition(slot).IsVideo() {
+				continue
+			}
+			if len(own) == 0 {
+				if r.expiry.Takes[t.publication].Kept[slot] != 0 {
+					expired++
+				}
 				continue
 			}
 			init, err := r.readInit(own[0])
@@ -28,9 +35,12 @@ func (r *Recording) Ranked() (*Recording, error) {
 			slots, ladder = append(slots, hls.Rendition(slot)), append(ladder, media.Rung{Pixels: init.Width * init.Height, Rate: bitrateOf(own).Mean()})
 		}
 		ranks := media.Ranks(ladder)
-		ranked.slots[t] = slices.SortedFunc(slices.Values(slots), func(a, b hls.Rendition) int {
+		ordered := slices.SortedFunc(slices.Values(slots), func(a, b hls.Rendition) int {
 			return cmp.Compare(ranks[slices.Index(slots, a)], ranks[slices.Index(slots, b)])
 		})
+		if len(ordered) > 0 { // a layer that has expired may have been below all others, and the lowest takes its rank
+			ranked.slots[t] = append(slices.Repeat(ordered[:1], expired), ordered...)
+		}
 	}
 	return &ranked, nil
 }
@@ -42,7 +52,7 @@ func (r *Recording) suppliers(t *take, rendition hls.Rendition) (order []hls.Ren
 		return preferences[rendition]
 	}
 	for _, rank := range preferences[rendition] {
-		if int(rank) < len(slots) {
+		if int(rank) < len(slots) && !slices.Contains(order, slots[rank]) {
 			order = append(order, slots[rank])
 		}
 	}
@@ -55,7 +65,7 @@ func (r *Recording) offered(rendition hls.Rendition) []stored {
 		return r.segments(rendition)
 	}
 	for i := range r.takes {
-		if t := &r.takes[i]; int(rendition) < len(r.slots[t]) {
+		if t := &r.takes[i]; int(rendition) < len(r.slots[t]) && slices.Index(r.slots[t], r.slots[t][rendition]) == int(rendition) {
 			return r.playable(t)[r.slots[t][rendition]]
 		}
 	}

@@ -49,3 +49,25 @@ func TestARankedReplayKeepsToEachTakesOwnLadder(t *testing.T) {
 		}
 	}
 }
+
+func TestALayerThatHasExpiredLetsNoHigherOneIntoItsRank(t *testing.T) {
+	var frames []*media.Frame
+	publication := media.Publication{Name: 3, Ordinal: 1}
+	for slot, seconds := range []float64{20, 4, 20} {
+		sender := hlstest.Sender{Publication: publication, FrameRate: 2, Group: 2 * time.Second, Height: 90 << slot}
+		for _, frame := range sender.Frames(noon, afterNoon(seconds)) {
+			if frame.Track != media.Audio {
+				frame.Track, frames = media.TrackID(slot), append(frames, frame)
+			}
+		}
+	}
+	slices.SortStableFunc(frames, func(a, b *media.Frame) int { return cmp.Compare(a.Position, b.Position) })
+	_, whole := recorded(t, frames)
+	gone := [hls.Renditions]media.Position{afterNoon(8), afterNoon(8), afterNoon(8)}
+	whole.expiry.Takes = map[media.PublicationName]expiredPart{publication.Name: {Kept: gone, Listed: gone}}
+	ranked := testkit.Must(whole.Ranked())
+	entries := ranked.Playlist(1, true, true).Entries
+	if len(entries) == 0 || slices.ContainsFunc(entries, func(e hls.Entry) bool { return testkit.Must(ranked.readInit(stored{init: e.Init})).Height != 90 }) {
+		t.Errorf("rank 1 has %v", entries)
+	}
+}
