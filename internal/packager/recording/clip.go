@@ -189,6 +189,17 @@ func (r *Recording) clipListing(all []listed, rendition hls.Rendition, ended boo
 	} else if key < 0 {
 		key = len(entries)
 	}
+	if key > 0 && (key == len(entries) || entries[key].timeOf(entries[key].start).After(r.from)) { // it would lack pictures that were asked for
+		if led, from := withLead(all, skipped, skipped+key, start.start); led != nil {
+			for i := range skipped - from {
+				led[i].dated = entries[0].dated
+			}
+			for i, e := range entries {
+				led[skipped-from+i].dated = e.dated
+			}
+			return led, from
+		}
+	}
 	if key > 0 && key < len(entries) && entries[key].span == start.span && entries[key].end-start.start <= maxEntry {
 		entries[key].start, entries[key].made = start.start, cmp.Or(entries[key].made, cutKind)
 		return entries[key:], skipped + key
@@ -199,4 +210,26 @@ func (r *Recording) clipListing(all []listed, rendition hls.Rendition, ended boo
 		e.stored = blank
 	}
 	return entries, skipped
+}
+
+// withLead returns a layer's entries from the keyframe that one of them needs, and that keyframe's index. The first are
+// hurried through, so that they begin at a position. It returns nil unless they are whole files, and have caught up before a limit.
+func withLead(all []listed, first, limit int, start media.Position) (entries []listed, from int) {
+	const hurry = 16 // a picture keeps a millisecond at 60 a second
+	for from = first; from > 0 && !all[from].independent; {
+		from--
+	}
+	entries = slices.Clone(all[from:])
+	for i := range limit - from {
+		e := &entries[i]
+		if e.made != "" || e.span != all[first].span || !entries[0].independent || start-all[from].start > maxBreak {
+			break
+		}
+		least := (e.end - e.start) / hurry
+		if e.start, e.made = start, leadKind; e.end >= start+least {
+			return entries, from
+		}
+		e.end, start = start+least, start+least
+	}
+	return nil, 0
 }

@@ -19,6 +19,7 @@ import (
 // A replay also lists segments that are not stored, and are made when a player asks for them. Their names say how.
 const (
 	cutKind     = "cut"     // a stored segment with other limits
+	leadKind    = "lead"    // all frames of a stored segment, of which those before its new start take next to no time
 	stillKind   = "still"   // a stored segment's last picture, with those that it depends on
 	silenceKind = "silence" // of an audio rendition
 
@@ -26,7 +27,7 @@ const (
 	blankName = "blank.m4s"
 )
 
-var madeName = regexp.MustCompile(`^(cut|still|silence)-(\d{1,18})-(\d{1,18})-(\w.*)$`)
+var madeName = regexp.MustCompile(`^(cut|lead|still|silence)-(\d{1,18})-(\d{1,18})-(\w.*)$`)
 
 func nameOfMade(kind string, start, end media.Position, source string) string {
 	return fmt.Sprintf("%s-%d-%d-%s", kind, start, end, source)
@@ -86,10 +87,12 @@ func readFile(p place, name string, read func() (*Recording, error)) ([]byte, er
 	last, _ := strconv.ParseInt(fields[3], 10, 64)
 	kind, start, end, source := fields[1], media.Position(first), media.Position(last), fields[4]
 	switch {
-	case kind == cutKind:
+	case kind == cutKind || kind == leadKind:
 		data, err := p.read(source)
 		if err != nil {
 			return nil, err
+		} else if kind == leadKind {
+			return lead(data, start, end)
 		}
 		return cut(clockOf(renditionOfFile(source)), data, start, end)
 	case end-start < minSilence || end-start > maxEntry:
@@ -120,6 +123,15 @@ func cut(init *cmaf.Init, segment []byte, start, end media.Position) ([]byte, er
 		return nil, cmp.Or(err, errors.New("it has no frame where its playlist says"))
 	}
 	return init.Fit(samples, start, end), nil
+}
+
+// lead returns a segment of video with all frames of another, between two positions.
+func lead(segment []byte, start, end media.Position) ([]byte, error) {
+	samples, err := cmaf.AnyVideo.Samples(segment, 0, never)
+	if len(samples) == 0 || end <= start || end-start > maxEntry {
+		return nil, cmp.Or(err, os.ErrNotExist)
+	}
+	return cmaf.AnyVideo.Fit(samples, start, end), nil
 }
 
 // still returns a segment that shows another's last picture from one position to another.
