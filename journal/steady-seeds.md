@@ -93,3 +93,6 @@ More grace alone had changed neither of two failing seeds. Some seeds fail long 
 
 In `medley`, a late newcomer twice heard `queued` from one edge, while the others were full by their own count and used only half of a stated link of 4 Mbit/s. A seed of 0.8.0 heard `full` in the same state.
 The third was a viewer who was seated at an edge that was cut from its viewers, behind swamped doors.
+
+`reserved-deaths` went from 0 of 80 to 2 of 80 once a busy edge's term had grown. Its migrants then miss a keyframe, and each was booked at a handshake's 50 packets a second until the next one, so that the others were refused for 2 s.
+A thin stream's migrant is now booked at its own rate from 0.4 s on, since its heartbeats take no more. That left 0 of 80, and 0 of 24 each for `stated-death` and `narrow-backup`.

@@ -76,6 +76,7 @@ type Viewer struct {
 	Playing   bool             // it has connected
 	Quiet     bool             // it has been sent no media for a group, as when its video is hidden and has no sound
 	Migrating bool             // it was taken over from another edge, and has yet to acknowledge media
+	Checked   bool             // the checks of that are over, and its heartbeats take no more than its media will
 	Stays     bool             // it may never ask again if it is sent away
 	Demand    [Bottom + 1]Rate // what it would take, by steps down from the layers that it asked for
 	// Hidden is the part of that which is only kept, for video that it has paused.

@@ -78,7 +78,7 @@ func (s Spare) MigrationsFitting() int {
 func (v *Viewer) Booking() Rate {
 	booking := v.Sending.atLeast(v.peak(v.Steps))
 	switch {
-	case v.Migrating:
+	case v.Migrating && !v.Checked:
 		return booking.atLeast(handshake)
 	case v.Playing:
 		return booking

@@ -30,6 +30,7 @@ type demand struct {
 	peak      ladder      // with it, and at once, since lowering a layer takes up to a group as it is
 	payload   int         // bit/s of the video that it asked for and its link takes
 	migrating atomic.Bool // it was taken over from another edge, and has yet to acknowledge media
+	checked   atomic.Bool // as in overload.Viewer
 	quiet     atomic.Bool // it has been sent no media for quietAfter
 	sending   AtomicRate
 	hidden    AtomicRate
@@ -235,7 +236,7 @@ func (tx *Sender) PrefetchSample() {
 func (tx *Sender) Sample(playing bool) overload.Viewer {
 	d, a := &tx.demand, &tx.arrival
 	sample := overload.Viewer{
-		Since: a.Since, Moved: a.Moved, Fresh: a.Fresh, Stays: a.Stays, Playing: playing, Quiet: d.quiet.Load(), Hidden: d.hidden.Load(), Migrating: d.migrating.Load(),
+		Since: a.Since, Moved: a.Moved, Fresh: a.Fresh, Stays: a.Stays, Playing: playing, Quiet: d.quiet.Load(), Hidden: d.hidden.Load(), Migrating: d.migrating.Load(), Checked: d.checked.Load(),
 		Keyframe: float64(8 * d.keyframe.Load()), Sending: d.sending.Load(), Steps: d.lowered(), Surcharge: float64(d.surcharge.Load()),
 		Timed: tx.receiver.timed.Load(), Troubled: mono.Time(tx.receiver.troubledAt.Load()), Member: &tx.receiver.member,
 	}

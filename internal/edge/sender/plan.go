@@ -17,6 +17,8 @@ import (
 const (
 	// planEvery is how often a viewer's layers are chosen again.
 	planEvery = 150 * time.Millisecond
+	// checkedAfter is how long the checks of a migration take. Its viewer may then wait a whole group for a keyframe.
+	checkedAfter = 400 * time.Millisecond
 	// A picture for everyone comes before a better one for some. So while other joins wait, a viewer
 	// stays on the layers that it began with, for up to yieldFor. That leaves it two groups to rise in within 10 s.
 	yieldFor = 5 * time.Second
@@ -136,6 +138,9 @@ func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
 	}
 	if tx.demand.migrating.Load() && (tx.acks.Count > 0 || now.Sub(tx.arrival.At) > liveness.RegularWithin) {
 		tx.demand.migrating.Store(false)
+	}
+	if tx.demand.migrating.Load() && now.Sub(tx.arrival.At) > checkedAfter && tx.demand.payload < thinRate {
+		tx.demand.checked.Store(true)
 	}
 	if quiet := now.Sub(max(tx.progress.sent, tx.arrival.At)) >= quietAfter; quiet != tx.demand.quiet.Load() {
 		tx.demand.quiet.Store(quiet)
