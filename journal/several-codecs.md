@@ -20,7 +20,7 @@ A request for a keyframe of a slot above 2 has its own tag, which an old relay s
 | Option | Verdict |
 |---|---|
 | The cheapest by measured bitrate | No. Rates wobble, and two edges would choose differently. The order of codecs is fixed |
-| One codec's whole ladder for each viewer | Only for clients that may not follow a change, as many programs choose their decoder once. They keep it through migrations, and leave it only if it stops |
+| One codec's whole ladder for each viewer | Only for clients that may not follow a change, as many programs choose their decoder once. They keep it through migrations, and [even while it stops](bugs/a-stock-player-is-moved-to-another-codec.md) |
 | One ladder of the cheapest layer at each size | Chosen for browsers and our clients. A sender can then afford the cheap codec for one size alone, and a slow device takes it for small pictures only |
 
 The writer makes the ladder for each of the 64 sets of layers at every keyframe, so a viewer holds no list. A stream with one codec has none of that.

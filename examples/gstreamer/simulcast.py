@@ -21,10 +21,11 @@ REPAIRED_RID = "urn:ietf:params:rtp-hdrext:sdes:repaired-rtp-stream-id"
 
 LAYERS = [(160, 90, 100), (320, 180, 300), (640, 360, 800)]  # width, height and kbit/s
 
+# Without the queue behind the funnel, the layer with the most packets falls up to a second behind the others.
 SOURCES = """
     webrtcbin name=whip0 bundle-policy=max-bundle
     videotestsrc is-live=true horizontal-speed=4 ! video/x-raw,format=I420,width=640,height=360,framerate=30/1 ! tee name=pictures
-    rtpfunnel name=layers ! capsfilter name=simulcast ! whip0.sink_0
+    rtpfunnel name=layers ! queue ! capsfilter name=simulcast ! whip0.sink_0
     audiotestsrc is-live=true ! audio/x-raw,rate=48000,channels=2 ! opusenc perfect-timestamp=true ! rtpopuspay
       ! application/x-rtp,media=audio,encoding-name=OPUS,clock-rate=48000,payload=111 ! whip0.sink_1
 """

@@ -32,6 +32,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [Three freezes that the known issues listed without a record](unrecorded-freezes.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
+- [A stream in VP8 and AV1 has no HLS](vp8-beside-av1-has-no-hls.md)
 
 ## Partly fixed
 
@@ -60,6 +61,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
 - [Full links between the machines collapse a large fleet](full-links-collapse-a-fleet.md)
 - [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
+- [After a short silence, GStreamer shows a damaged group](gstreamer-gives-a-number-up.md)
 - [A halved link with a short queue freezes a stream that has temporal layers](halved-link-with-a-short-queue.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
 - [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
@@ -146,6 +148,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A few viewers of a full edge freeze when its backup returns](a-returning-backup-costs-a-full-edge-frames.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A slow retry displaces a newer sender](a-slow-retry-displaces-a-newer-sender.md)
+- [A loss on the uplink moves a stock player to another codec for good](a-stock-player-is-moved-to-another-codec.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
 - [A voter does not know its own host name](a-voter-does-not-know-its-name.md)
 - [A node that had just started knew nothing of absent members](absent-members-unknown.md)
@@ -334,6 +337,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sender's goodbye was lost if its door had gone](goodbye-lost-with-its-door.md)
 - [The goodbyes of a silent edge's viewers filled a door](goodbyes-fill-a-door.md)
 - [A good token was refused at a move](grace-at-a-move.md)
+- [Our GStreamer programs send a layer late, and ask for no repairs](gstreamer-examples-are-misconfigured.md)
 - [A GStreamer sender's sound was now and then aligned by a guess](gstreamer-reports-rarely.md)
 - [A viewer's guess falls short of a drain's cursor](guess-short-of-a-drain.md)
 - [H.265 with B-frames and no composition times passes out of order](h265-order-judged-by-timestamps.md)
@@ -433,6 +437,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A recording loses frames uncounted if the sender changes or ends meanwhile](loss-at-a-change-is-not-counted.md)
 - [A dead node left `status` in a rolling restart of the others](lost-node-leaves-the-status.md)
 - [The Go client froze for another group if it lost a backup's first packet](lost-start-after-a-migration.md)
+- [An offer of H.265 Main 10 is refused as no H.265](main-10-offer-refused.md)
 - [Commands of the manual destroyed a secret and a recording](manual-overwrites.md)
 - [A byte order mark made one secret two keys](mark-in-a-secret.md)
 - [Any sender's media could stand in for its Finished](media-for-finished.md)

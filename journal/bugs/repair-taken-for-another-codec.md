@@ -1,10 +1,10 @@
 # The Go client can take a repair for a frame of another codec
 
-Ids: none
+Ids: decoders-1 of 202fe6f4
 State: fixed
-Found by: a model tester, from reading the client
+Found by: a model tester, from reading the client, and then another with real viewers
 
-**How it would show.** A stream changes codec, a keyframe of one packet is lost, and its copy comes before any other packet of the new codec. The program gets those bytes as a frame of the old one. A scripted edge shows that, and no real run has.
+**How it showed.** At 10% loss, `Next` returned 19 frames of AV1 as keyframes of VP8, in about 545 changes between the two. After the fix it returned none in 524.
 
 **Cause.** Repairs and late packets went to the assembler of the latest codec, whatever their payload type.
 

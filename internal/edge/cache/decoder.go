@@ -101,14 +101,15 @@ func (l *ladders) choose(c *chooser) []*Track {
 		return ladder
 	}
 	codecs := l.codecs & c.decoder.Codecs
+	// A viewer that does not switch would show nothing of another codec, so it waits even for layers that have stopped.
+	if own := l.slotsOf(media.CodecsOf(c.codec)); !c.decoder.Switches && codecs.Has(c.codec) && (own == 0 || own&permitted != 0) {
+		return l.merged[own&permitted]
+	}
 	if permitted != allSlots {
 		codecs &= l.codecsOf(cmp.Or(permitted&^c.stopped&l.slotsOf(codecs), permitted))
 	}
 	if codecs&^c.silent != 0 {
 		codecs &^= c.silent
-	}
-	if !c.decoder.Switches && codecs.Has(c.codec) {
-		return l.merged[l.slotsOf(media.CodecsOf(c.codec))&permitted]
 	}
 	if first := l.codecs.First(); !c.decoder.Switches && c.decoder.Portable && codecs.Has(first) {
 		return l.merged[l.slotsOf(media.CodecsOf(first))&permitted]

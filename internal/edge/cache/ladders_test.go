@@ -106,14 +106,18 @@ func TestAViewerIsNotRefusedOrSentAnotherCodecWhileItsOwnIsLate(t *testing.T) {
 }
 
 func TestAnotherCodecStandsInForOneThatStops(t *testing.T) {
-	for switches, afterwards := range map[bool]string{true: "c2", false: "d2"} {
+	const afterwards = "c2"
+	for _, switches := range []bool{true, false} {
 		s := twoLadders(t, "d1 d2 c1 c2")
 		w := s.joinWith(Decoder{Codecs: bothCodecs, Switches: switches})
 		w.follow(120, 1)
 		w.requireOn("c2")
 		s.layers[2].stopped, s.layers[3].stopped = true, true
-		w.follow(90, 1)
-		w.requireOn("d2")
+		if w.follow(90, 1); switches {
+			w.requireOn("d2")
+		} else if w.last().Codec != cheap {
+			t.Errorf("a viewer that keeps to one codec is sent %v", w.last().Codec)
+		}
 		for _, l := range s.layers[2:] {
 			l.stopped, l.previousSent = false, nil
 		}

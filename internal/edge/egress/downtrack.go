@@ -25,6 +25,7 @@ type DownTrack struct {
 	// byte. Such a track carries nothing that varies: no padding, no transport numbers.
 	exact    bool
 	unpadded bool
+	awaited  bool       // the viewer has asked for the next packet
 	named    bool       // its keyframes carry their publication's name
 	seq      repair.Seq // of the next packet
 	rtx      repair.Seq
@@ -173,7 +174,7 @@ func (l *DownTrack) RestOfFrame(wire uint16) (*media.Frame, int) {
 	if f.Frame == nil {
 		return nil, 0
 	}
-	return f.Frame, max(len(f.Payloads)-int(seq-f.first), 1) // a migration's jump may follow the frame
+	return f.Frame, len(f.Payloads) - int(seq-f.first)
 }
 
 func (l *DownTrack) recall(wire uint16) (sentFrame, repair.Seq) {
@@ -181,7 +182,11 @@ func (l *DownTrack) recall(wire uint16) (sentFrame, repair.Seq) {
 	if seq >= l.seq {
 		return sentFrame{}, seq
 	}
-	return l.history.find(seq), seq
+	f := l.history.find(seq)
+	if f.Frame != nil && int(seq-f.first) >= len(f.Payloads) { // a number that was spent
+		return sentFrame{}, seq
+	}
+	return f, seq
 }
 
 // OpeningPacket returns the first packet of the latest keyframe.

@@ -29,9 +29,9 @@ func (l *DownTrack) Continue(from Numbers, jump repair.Seq) {
 	l.seq, l.rtx = from.Next+jump, from.NextRTX+jump
 }
 
-// Latest returns the track's latest frames and their timestamps, so many at most and newest first.
+// Latest returns the track's latest frames and their timestamps, so many at most and newest first. Their numbers have no gap.
 func (l *DownTrack) Latest(most int) (frames []*media.Frame, timestamps []uint32) {
-	for f := l.history.find(l.seq - 1); f.Frame != nil && len(timestamps) < most; f = l.history.find(f.first - 1) {
+	for f, _ := l.recall(uint16(l.seq - 1)); f.Frame != nil && len(timestamps) < most; f, _ = l.recall(uint16(f.first - 1)) {
 		frames, timestamps = append(frames, f.Frame), append(timestamps, f.timestamp)
 	}
 	return frames, timestamps

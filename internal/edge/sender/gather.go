@@ -151,6 +151,7 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 		if s.beforeFrame != nil {
 			s.beforeFrame(now)
 		}
+		batch.SpendAwaited(&s.video)
 		s.video.Begin(f, stamp)
 		if s.turn.take(now, f); f.Key {
 			s.key = f.Position

@@ -65,6 +65,7 @@ func (tx *Sender) repairUpTo(now mono.Time, s *stream, nacks []byte, limit int) 
 	tx.resendQueued(now, s, limit)
 	for seq := range requested {
 		tx.quality.noteRequest(s, seq)
+		s.video.NoteRequest(seq)
 		switch {
 		case s.resent.Within(now, seq, tx.link.UnderWay()), slices.Contains(queued, seq), tx.needless(now, s, seq):
 		case tx.shard.batch.Bytes() < limit:

@@ -90,6 +90,9 @@ func (s *Stream) Add(frame *media.Frame) {
 		s.addOpus(frame)
 	case !cmaf.Carries(frame.Codec):
 		s.unsupported = fmt.Errorf("HLS carries only H.264, H.265 and AV1 video, and the sender's is %v", frame.Codec)
+		if frame.Codecs.Len() > 1 {
+			s.unsupported = fmt.Errorf("of a stream in %v, a packager gets only the %v, which HLS does not carry: send H.264 in its place", frame.Codecs, frame.Codec)
+		}
 	default:
 		s.addPicture(frame)
 	}

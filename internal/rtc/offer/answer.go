@@ -191,6 +191,9 @@ func (w *writer) format(f Format) {
 	if f.Codec == media.H264 && f.h264 != (h264Parameters{}) {
 		w.line("a=fmtp:%d %s", f.PayloadType, f.h264)
 	}
+	if f.h265 != (h265Parameters{}) {
+		w.line("a=fmtp:%d %s", f.PayloadType, f.h265)
+	}
 	for bit, name := range feedbackNames {
 		if f.Feedback.Has(1 << bit) {
 			w.line("a=rtcp-fb:%d %s", f.PayloadType, name)

@@ -23,6 +23,14 @@ type Format struct {
 	Main10 bool
 
 	h264 h264Parameters
+	h265 h265Parameters
+}
+
+// h265Parameters are what an answer must repeat of a format of H.265 (RFC 7798, section 7.2.2). The zero value has the defaults.
+type h265Parameters struct{ main10, highTier bool }
+
+func (p h265Parameters) String() string {
+	return "profile-id=" + map[bool]string{false: "1", true: "2"}[p.main10] + ";tier-flag=" + map[bool]string{false: "0", true: "1"}[p.highTier]
 }
 
 // Feedback is the set of RTCP feedback messages that both sides may use.
@@ -100,7 +108,8 @@ func carried(s sdp.Section) []offered {
 		case media.AV1:
 			ok = cmp.Or(parameter(entry.parameters, "profile"), "0") == "0" // Main, which has 4:2:0
 		case media.H265:
-			ok, format.Main10 = isPlainH265(entry.parameters), main10
+			format.h265, ok = parseH265(entry.parameters)
+			format.Main10 = main10
 		case media.Opus:
 			format.RTXPayloadType = 0
 		}
@@ -111,15 +120,13 @@ func carried(s sdp.Section) []offered {
 	return formats
 }
 
-// isPlainH265 reports whether a format has RFC 7798's defaults, so that an answer need state nothing: Main, in one stream and in order.
+// parseH265 reports whether a format is Main or Main 10, in one stream and in order.
 // Its profile limits what is sent only where there is another codec to send, and its level is no limit.
-func isPlainH265(list string) bool {
-	for name, usual := range map[string]string{"profile-id": "1", "tier-flag": "0", "tx-mode": "SRST", "sprop-max-don-diff": "0"} {
-		if cmp.Or(parameter(list, name), usual) != usual {
-			return false
-		}
-	}
-	return true
+func parseH265(list string) (p h265Parameters, ok bool) {
+	profile, tier := cmp.Or(parameter(list, "profile-id"), "1"), cmp.Or(parameter(list, "tier-flag"), "0")
+	p = h265Parameters{main10: profile == "2", highTier: tier == "1"}
+	inOrder := cmp.Or(parameter(list, "tx-mode"), "SRST") == "SRST" && cmp.Or(parameter(list, "sprop-max-don-diff"), "0") == "0"
+	return p, inOrder && (profile == "1" || p.main10) && (tier == "0" || p.highTier)
 }
 
 // payloadTypes appends the usable numbers of the m= line in order, each once.

@@ -97,7 +97,7 @@ func (sender *Sender) take(d *description, s *section) (slot, error) {
 	if !s.open || !s.sends {
 		return result, nil
 	}
-	place, codecs := &sender.Video, "H264, VP8, AV1 or H265"
+	place, codecs := &sender.Video, "H264, VP8, AV1 or H265, and the last two in a Main profile"
 	if s.kind == audio {
 		place, codecs = &sender.Audio, "Opus"
 	}
@@ -146,6 +146,9 @@ func preferred(carried []offered) (offered, bool) {
 	})
 	if usual < 0 {
 		usual = slices.IndexFunc(carried, func(c offered) bool { return !c.Codec.Newer() })
+	}
+	if usual < 0 {
+		usual = slices.IndexFunc(carried, func(c offered) bool { return c.h265 == h265Parameters{} })
 	}
 	return carried[max(usual, 0)], true
 }

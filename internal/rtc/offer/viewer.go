@@ -149,7 +149,7 @@ func playable(carried []offered) []Format {
 		case c.Codec == media.H264 && c.h264.mode == singleUnits:
 		case i < 0:
 			formats = append(formats, c.Format)
-		case c.h264.better(formats[i].h264):
+		case c.h264.better(formats[i].h264), c.h265 == h265Parameters{} && formats[i].h265 != c.h265:
 			formats[i] = c.Format
 		}
 	}
