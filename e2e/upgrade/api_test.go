@@ -70,9 +70,8 @@ func TestTheAPIAndTheCommandsAnswerInAMixedFleet(t *testing.T) {
 	testkit.Eventually(t, time.Minute, "the usage has the older edge's sessions", func() bool {
 		return call(http.MethodGet, "/usage", "", &usage) == http.StatusOK && len(usage.Usage) == 1 && usage.Usage[0].Sessions >= viewers && usage.Usage[0].Bytes > 0
 	})
-	testkit.Eventually(t, time.Minute, "a choice is refused, because the older origin would not obey", func() bool {
-		var problem struct{ Detail string }
-		return call(http.MethodPut, "/broadcasts/cup/streams/game/on-air", `{"priority": 0}`, &problem) == http.StatusServiceUnavailable &&
-			strings.Contains(problem.Detail, "nothing was changed") && strings.Contains(problem.Detail, older.Name)
+	testkit.Eventually(t, time.Minute, "a choice is confirmed by both origins", func() bool {
+		var answer any
+		return call(http.MethodPut, "/broadcasts/cup/streams/game/on-air", `{"priority": 0}`, &answer) == http.StatusOK
 	})
 }

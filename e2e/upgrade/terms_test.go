@@ -5,7 +5,6 @@ package upgrade
 import (
 	"context"
 	"errors"
-	"syscall"
 	"testing"
 	"time"
 
@@ -14,13 +13,14 @@ import (
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 	"spillway.example/spillway/internal/ops/launch"
 	"spillway.example/spillway/lab/link"
 	"spillway.example/spillway/lab/senders"
 )
 
-func TestATokenWithLimitsNeverPlaysAtThePreviousRelease(t *testing.T) {
+func TestScreensAreCountedAcrossReleases(t *testing.T) {
 	t.Parallel()
 	fleet := testkit.Must(launch.Plan(launch.Config{Binary: is, Origins: 1, Edges: 2, StateDir: t.TempDir()}))
 	defer fleet.Close()
@@ -33,32 +33,25 @@ func TestATokenWithLimitsNeverPlaysAtThePreviousRelease(t *testing.T) {
 		senders.Config{Stream: "game", FrameRate: 15, Layers: []senders.Layer{{Rate: 200 * link.Kbit}}, Keyframes: senders.Keyframes{Every: time.Second}}))
 	defer sender.Close()
 	time.Sleep(2 * time.Second) // for the edges to get the stream, and to hear of each other
-	limited := testkit.Must(token.SignWithin(testkit.Must(secret.Load(fleet.SecretFile)), "", token.Scope{Action: token.Watch, Broadcast: "cup"}, token.Limits{MaxLayer: new(0.0)}, time.Now().Add(time.Hour)))
+	limited := testkit.Must(token.SignWithin(testkit.Must(secret.Load(fleet.SecretFile)), "ann", token.Scope{Action: token.Watch, Broadcast: "cup"}, token.Limits{Screens: new(1.0)}, time.Now().Add(time.Hour)))
 
-	_, err := client.Watch(ctx, fleet.Node("edge-2").HTTP+"/whep/cup/game", client.WatchOptions{Token: limited})
-	if refusal, ok := errors.AsType[*client.RefusedError](err); !ok || refusal.Temporary() {
-		t.Errorf("the old door answers %v", err)
-	}
-	viewer := testkit.Must(client.Watch(ctx, door+"/whep/cup/game?edge=edge-2", client.WatchOptions{Token: limited, Wait: true}))
-	defer viewer.Close()
-	for range 45 {
+	var last *client.Viewer
+	for _, url := range []string{door + "/whep/cup/game?edge=edge-2", fleet.Node("edge-2").HTTP + "/whep/cup/game?edge=edge-1", door + "/whep/cup/game?edge=edge-2"} {
+		viewer := testkit.Must(client.Watch(ctx, url, client.WatchOptions{Token: limited, Wait: true}))
+		defer viewer.Close()
 		testkit.Must(viewer.Next(ctx))
-	}
-	testkit.Must(0, fleet.Node("edge-1").Signal(syscall.SIGKILL))
-	watching, stop := context.WithTimeout(ctx, 5*time.Second)
-	defer stop()
-	for err = nil; err == nil; _, err = viewer.Next(watching) {
-		if viewer.Stats().Edge == "edge-2" {
-			t.Fatal("the old edge has the session")
+		var err error
+		for last != nil && err == nil {
+			if _, err = last.Next(ctx); err != nil {
+				wantRefusal(t, err, signal.TooManyScreens)
+			}
 		}
+		last = viewer
 	}
 }
 
 func TestAPreviousDoorKeepsTheLimitsOfASitesPlainWatchToken(t *testing.T) {
 	t.Parallel()
-	if testkit.ExpectFailure(t, `the old door admits it`) {
-		return
-	}
 	fleet := testkit.Must(launch.Plan(launch.Config{Binary: is, Origins: 1, Edges: 1, StateDir: t.TempDir()}))
 	defer fleet.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -70,8 +63,16 @@ func TestAPreviousDoorKeepsTheLimitsOfASitesPlainWatchToken(t *testing.T) {
 	defer sender.Close()
 	claims := jwt.MapClaims{"action": "watch", "broadcast": "cup", "exp": time.Now().Add(time.Hour).Unix(), "streams": []string{"cam1"}}
 	limited := testkit.Must(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(testkit.Must(secret.Load(fleet.SecretFile)).Keys(secret.WatchTokens)[0]))
-	if viewer, err := client.Watch(ctx, fleet.Node("edge-1").HTTP+"/whep/cup/game", client.WatchOptions{Token: limited, Wait: true}); err == nil {
+	viewer, err := client.Watch(ctx, fleet.Node("edge-1").HTTP+"/whep/cup/game", client.WatchOptions{Token: limited, Wait: true})
+	if err == nil {
 		viewer.Close()
-		t.Error("the old door admits it to a stream that it does not list")
+	}
+	wantRefusal(t, err, signal.Forbidden)
+}
+
+func wantRefusal(t *testing.T, err error, reason signal.Reason) {
+	t.Helper()
+	if refusal, ok := errors.AsType[*client.RefusedError](err); !ok || refusal.Reason != string(reason) {
+		t.Errorf("got %v, want %s", err, reason)
 	}
 }

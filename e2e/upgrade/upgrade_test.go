@@ -16,7 +16,7 @@ import (
 )
 
 // Make each release's commit the default here, as soon as work on the next begins.
-var previous = flag.String("previous", "1483a7da", "the commit of the previous release")
+var previous = flag.String("previous", "46529776", "the commit of the previous release")
 
 // longestGap holds also while an origin is replaced, because the scenario's senders are taken over at once.
 const longestGap = record.Second

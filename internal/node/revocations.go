@@ -24,7 +24,7 @@ func (n *Node) openRevocations() error {
 	}
 	n.revocations = revocation.New(revocation.Config{
 		Peers: n.peers(), Store: store, Roll: roll, Voters: n.fleet.VotersOrStandIns, NamedVoters: n.fleet.Voters, VotersID: n.fleet.VotersID, Joined: n.fleet.Joined, Called: n.fleet.Called,
-		Refresh: n.fleet.Refresh, Changed: n.endRevokedSessions, File: n.plan.revocations, Rumour: n.fleet.Revocations(), NewFleet: n.machine.NewFleet, Shortcuts: n.machine.Revocations,
+		Changed: n.endRevokedSessions, File: n.plan.revocations, Rumour: n.fleet.Revocations(), NewFleet: n.machine.NewFleet, Shortcuts: n.machine.Revocations,
 		VotersFlag: n.plan.votersFlag, Log: n.log,
 	})
 	n.closeState(n.revocations.Close)

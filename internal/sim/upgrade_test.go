@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"encoding/json"
 	"slices"
 	"strings"
@@ -20,7 +19,6 @@ func init() {
 	schedules["upgrade-misses-a-node"] = schedule{upgradeMissesANode, 10}
 	schedules["upgrade-skips-a-release"] = schedule{upgradeSkipsARelease, 10}
 	schedules["upgrade-voters"] = schedule{upgradeVoters, 10}
-	schedules["upgrade-timed-revocation"] = schedule{anOldNodeCannotEndARevocation, 2}
 }
 
 // Three releases in a row. A node drops what is written in a version that it lacks, so a version that is turned on too soon freezes viewers.
@@ -200,20 +198,4 @@ func upgradeVoters(w *world) {
 	}
 	time.Sleep(15 * time.Second)
 	w.expectAdmission(startWithin)
-}
-
-// anOldNodeCannotEndARevocation has a fleet refuse a revocation with a length for as long as one of its nodes would keep that for ever.
-func anOldNodeCannotEndARevocation(w *world) {
-	w.startWithDisks(0, 2, func(l *layout) { l.protocol = protocol.Range{Oldest: 5, Newest: 5} })
-	for i, s := range w.inAnyOrder(w.servers()) {
-		if _, err := w.operator(w.edges[0]).Revoke(context.Background(), status.RevocationRequest{Holders: []string{"ann"}, Seconds: 600}); err == nil {
-			w.failf("it was confirmed with %d nodes upgraded", i)
-		}
-		w.kill(s)
-		s.protocol = thisRelease
-		w.boot(s)
-		time.Sleep(6 * time.Second)
-	}
-	must(w.operator(w.edges[0]).Revoke(context.Background(), status.RevocationRequest{Holders: []string{"ann"}, Seconds: 600}))
-	w.expectRevoked(map[string]bool{"ann": true}, false)
 }

@@ -86,7 +86,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge's death uncovered other edges' sessions for a quarter of a second](new-panel-uncovers-sessions.md)
 - [A sender that takes no keyframe requests got no goodbye](no-goodbye.md)
 - [The player's offers all went into one dead HTTP/2 connection](offers-in-a-dead-connection.md)
-- [A door of 0.7.1 ignores the limits of a plain watch token](old-door-ignores-limits.md)
 - [Stopping a sender just after starting its successor stops the picture for a group](old-sender-stopped-too-soon.md)
 - [With every origin down, edges work harder than they did sending](outage-costs-more-than-sending.md)
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
@@ -499,6 +498,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Offers that never connect could fill a public fleet](offers-that-never-connect.md)
 - [A client of 0.6.0 crashed its edge](old-client-crashes-its-edge.md)
 - [A packager on an old state directory obeys an old order for a moment](old-disk-obeys-an-old-order.md)
+- [A door of 0.7.1 ignores the limits of a plain watch token](old-door-ignores-limits.md)
 - [A refused post from an old release's door overtakes a confirmed one](old-door-posts-late.md)
 - [A silent node made the fleet view 2 s old](old-fleet-view.md)
 - [Old frames return around HLS](old-frames-return-around-hls.md)

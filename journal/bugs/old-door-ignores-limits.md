@@ -1,6 +1,8 @@
 # A door of 0.7.1 ignores the limits of a plain watch token
 
-State: partly fixed
+Ids: K25 of 46529776
+
+State: fixed
 
 Found by: a model, in designing [a token's limits](../token-terms.md)
 
@@ -17,4 +19,6 @@ So newer nodes get the same messages for this token as for one without limits, w
 | A new door revokes such a token when it sees one | That shuts it out everywhere, and only if its holder asks a new door |
 | `spillway watch-key` prints a new key, and limits need that | Only sites with the old key have old doors. One that derives its key at each deployment would lose all its viewers at those doors |
 
-**Test.** `TestAPreviousDoorKeepsTheLimitsOfASitesPlainWatchToken` in `e2e/upgrade` is expected to fail.
+**How it ended.** From 0.8.1, a fleet may not have nodes of 0.7.1, and every door of 0.8.0 keeps the limits. The code that kept such tokens from old edges is gone. `watch-limited` still works, since sites sign it.
+
+**Test.** `TestAPreviousDoorKeepsTheLimitsOfASitesPlainWatchToken` in `e2e/upgrade`.

@@ -11,3 +11,5 @@ Found by: `upgrade-timed-revocation`, in 1 seed of 100
 **Fix.** Before it refuses, a node swaps member lists with the one that it takes for old, and looks again.
 
 **Test.** That schedule, with seed 2.
+
+The refusal, its fix and its schedule went in 0.8.1, with the support for nodes of 0.7.1.

@@ -113,16 +113,6 @@ func (f *Fleet) catchUp(ctx context.Context) {
 	}
 }
 
-// Refresh swaps member lists with a member, since gossip can be late with news of it. It waits only briefly for one that is silent.
-func (f *Fleet) Refresh(ctx context.Context, name string) {
-	const within = time.Second
-	select {
-	case <-f.exchange(f.AddrOf(name)):
-	case <-time.After(within):
-	case <-ctx.Done():
-	}
-}
-
 // exchange swaps member lists with one node. The channel yields what came of it; memberlist logs why.
 func (f *Fleet) exchange(address string) <-chan reply {
 	outcome := make(chan reply, 1)

@@ -18,14 +18,14 @@ var errBadChoice = signal.Refuse(signal.BadRequest, `the body must be {"renew":t
 type layersRequest struct {
 	Session string
 	Choice  signal.Choice
-	// Whole is set by every door but one of release 0.7.1, which passes on only the layers and the muting.
+	// Whole is always set. Without it, an edge of release 0.8.0 reads only the layers and the muting.
 	Whole bool `codec:",omitempty"`
 	// Token is the fingerprint of the request's token, if the choice names streams and the viewer could still move on that token.
 	Token string `codec:",omitempty"`
 }
 
 type layersReply struct {
-	Lines int `codec:",omitempty"` // that the session has; zero from an edge of release 0.7.1, which reads only the layers and the muting
+	Lines int `codec:",omitempty"` // that the session has
 }
 
 // choose passes a viewer's choice to its edge.
@@ -52,9 +52,7 @@ func (d *Door) choose(w http.ResponseWriter, r *http.Request, request layersRequ
 	if err != nil {
 		return err
 	}
-	if reply.Lines > 0 {
-		w.Header().Set("Spillway-Lines", strconv.Itoa(reply.Lines))
-	}
+	w.Header().Set("Spillway-Lines", strconv.Itoa(reply.Lines))
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }
@@ -69,8 +67,6 @@ func (d SessionService) setLayers(ctx context.Context, request layersRequest) (r
 	switch {
 	case d.Edge == nil:
 		return reply, signal.Refuse(signal.BadRequest, "only a viewer's session has layers to choose")
-	case !request.Whole: // the viewer may have asked for its video back
-		choice.Pause, choice.Height = []bool{false}, []int{0}
 	case len(choice.Streams)+len(choice.Drop) > 0 && held.narrowed():
 		return reply, signal.Refuse(signal.Forbidden, "the session's new token allows less than its last")
 	}

@@ -222,14 +222,14 @@ func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequ
 			Returns: caller.returns, Stumbled: caller.stumbled, Came: caller.came, Subject: subject(request), Caller: caller.name, Ask: ask, Undo: d.abandon,
 		}
 	}
-	whole := d.fleeing(caller.left().Edges(), fleet.Edge, offer(d.firstFor(request, d.allowed(d.known(caller.prefer, fleet.Edge)), caller.left().Edges()), request))
+	whole := d.fleeing(caller.left().Edges(), fleet.Edge, offer(d.allowed(d.known(caller.prefer, fleet.Edge)), request))
 	whole.MayRetry = caller.left().MayRetry()
-	edge, reply, err = d.placeViewer(ctx, whole)
+	edge, reply, err = d.edges.Place(ctx, whole)
 	if partial.Load() == nil || err == nil && !slices.Contains(whole.Doubts, edge) {
 		return edge, reply, err
 	}
 	request.Partial = true
-	other, otherReply, refusal := d.placeViewer(ctx, offer(*partial.Load(), request))
+	other, otherReply, refusal := d.edges.Place(ctx, offer(*partial.Load(), request))
 	if refusal != nil {
 		return edge, reply, err
 	}

@@ -76,9 +76,6 @@ func subject(request signal.WatchRequest) string {
 	for _, wanted := range request.Streams {
 		names = append(names, wanted.Stream, strconv.FormatBool(wanted.Muted))
 	}
-	if request.Terms.Limit() { // an edge of release 0.7.1 is no use to it
-		names = append(names, "on terms")
-	}
 	return strings.Join(names, "/")
 }
 

@@ -29,11 +29,7 @@ func (d *Door) renewToken(w http.ResponseWriter, r *http.Request, serial uint32)
 	if err != nil {
 		return err
 	}
-	call := renewCall
-	if token.HasLimits(token.Bearer(r)) {
-		call = renewOnTermsCall
-	}
-	reply, err := callToChange(d, r, call, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r), Serial: serial, Vouched: vouched})
+	reply, err := callToChange(d, r, renewCall, renewRequest{Session: r.PathValue("session"), Token: token.Bearer(r), Serial: serial, Vouched: vouched})
 	if err != nil {
 		return err
 	}

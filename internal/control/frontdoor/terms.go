@@ -7,16 +7,14 @@ import (
 	"slices"
 	"time"
 
-	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/placement"
-	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/rpc"
 	"spillway.example/spillway/internal/control/screens"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 )
 
-// A token with terms has calls of its own. An edge of release 0.7.1 fails those, where it would skip a new field of the usual ones.
+// A request's terms travel beside it, in a call of their own. Only doors of release 0.8.0 renew by another call too.
 const (
 	watchOnTermsCall rpc.Method[watchOnTerms, placement.Reply] = "watch-on-terms"
 	renewOnTermsCall rpc.Method[renewRequest, renewReply]      = "renew-on-terms"
@@ -26,10 +24,6 @@ type watchOnTerms struct {
 	Request signal.WatchRequest
 	Terms   signal.Terms
 }
-
-var errKnowsNoTerms = signal.Refuse(signal.Unavailable, "the edges that have room are yet to be upgraded, and cannot keep to the token's limits")
-
-func knowsTerms(edge fleet.Member) bool { return edge.Protocol.Newest >= protocol.Terms }
 
 // uniqueNow returns the Unix time in nanoseconds. Its last digits are random, since some clocks count only microseconds.
 func uniqueNow() int64 { return time.Now().UnixNano() + rand.Int64N(int64(time.Microsecond)) }
@@ -57,36 +51,12 @@ func (c caller) screen() int64 {
 	return c.ticket.Screen
 }
 
-// askToWatch offers a viewer to an edge. One that could not keep to its terms is asked only for its load, so that it does not pass for dead.
+// askToWatch offers a viewer to an edge.
 func (d *Door) askToWatch(ctx context.Context, edge string, request signal.WatchRequest) (placement.Reply, error) {
 	if !request.Terms.Limit() {
 		return watchCall.Call(ctx, d.config.Calls, edge, request)
 	}
-	if member, known := d.config.Members().Find(edge); known && !knowsTerms(member) {
-		load, err := loadCall.Call(ctx, d.config.Calls, edge, fleet.Edge)
-		return placement.Reply{Load: load}, cmp.Or[error](err, errKnowsNoTerms)
-	}
 	return watchOnTermsCall.Call(ctx, d.config.Calls, edge, watchOnTerms{request, request.Terms})
-}
-
-// firstFor returns the edge to ask first. While some are yet to be upgraded, a search for a session on terms begins with one that has been.
-func (d *Door) firstFor(request signal.WatchRequest, prefer string, fled []string) string {
-	if !request.Terms.Limit() || prefer != "" {
-		return prefer
-	}
-	view := d.config.Members()
-	for _, edges := range [][]fleet.Member{view.InZone(fleet.Edge, d.config.Zone), view.WithRole(fleet.Edge)} {
-		if len(edges) > 0 && !slices.ContainsFunc(edges, func(m fleet.Member) bool { return !knowsTerms(m) }) {
-			break
-		}
-		newer := slices.DeleteFunc(slices.Clone(edges), func(m fleet.Member) bool {
-			return !knowsTerms(m) || m.Drained || view.IsAbsent(m.Name) || slices.Contains(fled, m.Name)
-		})
-		if len(newer) > 0 {
-			return d.allowed(fleet.Sample(newer, 1)[0].Name)
-		}
-	}
-	return ""
 }
 
 // seatScreen is seat for a viewer that may be coming back after its screen was ended. Its last edges know, and are asked while a seat is found.

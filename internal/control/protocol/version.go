@@ -70,6 +70,3 @@ type Stamp struct {
 
 // SeveralCodecs is the first version whose nodes know AV1, and more than one ladder of a stream.
 const SeveralCodecs Version = 6
-
-// Terms is the first version whose edges keep to the limits of a watch token.
-const Terms Version = 6

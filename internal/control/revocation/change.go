@@ -2,11 +2,9 @@ package revocation
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
-	"spillway.example/spillway/internal/control/protocol"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/control/token"
 )
@@ -37,8 +35,8 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, terms Term
 	if len(who) == 0 || len(who) > MaxBatch || len(terms.Note) > MaxNoteBytes {
 		return Confirmed{}, signal.Refuse(signal.BadRequest, "give 1 to %d holders, and a note of at most %d bytes", MaxBatch, MaxNoteBytes)
 	}
-	if err := s.checkLength(ctx, terms); err != nil {
-		return Confirmed{}, err
+	if terms.For != 0 && (terms.Restore || terms.For < shortestTerm) {
+		return Confirmed{}, signal.Refuse(signal.BadRequest, "nothing was changed, because only a revocation can have a length, and that must be %v or more", shortestTerm)
 	}
 	voters := voterQuorum(s.config.NamedVoters())
 	pages, current := s.read(ctx)
@@ -47,7 +45,7 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, terms Term
 		return Confirmed{}, signal.Refuse(signal.BadRequest, "nothing was changed, because the voters have nowhere to keep revocations: start every node with --state-dir, or use --revoked-file")
 	}
 	if !current || !s.confirmedBy(durable) {
-		answers := voters.count(func(node string) bool { return pages[node].Obeys })
+		answers := voters.count(func(node string) bool { _, answered := pages[node]; return answered })
 		return Confirmed{}, signal.Refuse(signal.Unavailable, "nothing was changed, because too few voters keep revocations and have caught up (%d of %d answer at all)%s%s", answers, len(voters), s.describeSilentExtras(pages), s.remedy(pages))
 	}
 	entries, err := s.prepare(who, terms)
@@ -63,29 +61,6 @@ func (s *Service) Change(ctx context.Context, who []token.Revocation, terms Term
 		return Confirmed{}, signal.Refuse(signal.Unavailable, "the change is in force at %d nodes but is not confirmed, because too few voters have written it to disk: make it again", len(sent.called)-len(sent.unreached()))
 	}
 	return Confirmed{sent.unreached(), sent.inFiles()}, nil
-}
-
-// endsSince is the first version of the protocol in which a revocation can end.
-const endsSince protocol.Version = 6
-
-func (s *Service) checkLength(ctx context.Context, terms Terms) error {
-	if terms.For == 0 {
-		return nil
-	}
-	if terms.Restore || terms.For < shortestTerm {
-		return signal.Refuse(signal.BadRequest, "nothing was changed, because only a revocation can have a length, and that must be %v or more", shortestTerm)
-	}
-	view := s.config.Members()
-	for _, member := range slices.Concat(view.Alive, view.Absent) {
-		if member.Protocol.Newest >= endsSince || member.Drained && view.IsAbsent(member.Name) {
-			continue
-		}
-		s.config.Refresh(ctx, member.Name) // it may just have been upgraded
-		if latest, _ := s.config.Members().Find(member.Name); latest.Protocol.Newest < endsSince {
-			return signal.Refuse(signal.BadRequest, "nothing was changed, because %s runs %s, in which a revocation never ends: upgrade it first", member.Name, member.Version)
-		}
-	}
-	return nil
 }
 
 // describeSilentExtras returns a clause on those nodes that keep the list beside the voters, and have no page.

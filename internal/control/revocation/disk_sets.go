@@ -137,12 +137,10 @@ func (t *tender) plan() (changes []diskSet) {
 }
 
 // chooseExtras returns the aliases of the nodes that should make up a set with the voters, or false if the fleet should have none.
-// The voters alone must be a set's majority, or nobody could be revoked after the fleet had shrunk. And every node must know
-// to confirm a change at a set, which one of release 0.7.1 does not.
+// The voters alone must be a set's majority, or nobody could be revoked after the fleet had shrunk.
 func (t *tender) chooseExtras(sets []diskSet) (extras []string, wanted bool) {
 	view, voters := t.config.Members(), voterQuorum(t.config.Voters())
-	if len(voters) <= setSize/2 || len(voters) >= setSize ||
-		slices.ContainsFunc(slices.Concat(view.Alive, view.Absent), func(m fleet.Member) bool { return !m.KeepsDiskSets && (!m.Drained || !view.IsAbsent(m.Name)) }) {
+	if len(voters) <= setSize/2 || len(voters) >= setSize {
 		return nil, false
 	}
 	fit := func(m fleet.Member) bool {

@@ -44,7 +44,7 @@ func later(a, b int64) int64 {
 	return max(a, b)
 }
 
-// precedence orders the entries of one key. A tie goes to the revocation, and then to the copy that has an end, since release 0.7.1 passes entries on without theirs.
+// precedence orders the entries of one key. A tie goes to the revocation, and then to the copy that has an end, since files of release 0.7.1 have entries without theirs.
 func (e Entry) precedence() []int64 {
 	if e.Restored {
 		return []int64{e.Stamp, 0}

@@ -34,7 +34,7 @@ type page struct {
 	Collecting bool // other nodes may be about to give it entries that it has lost
 	Durable    bool // the node has a state directory
 	Filled     bool // as in Store
-	Obeys      bool // always true. Without it, release 0.7.1 would not wait for the names on the roll
+	Obeys      bool // always true. Release 0.8.0 counts by it the voters that answer
 
 	Run            int64  // the least with which the caller is on the roll
 	DiskSets, Roll uint64 // their digests, which are zero if there is nothing to read

@@ -57,15 +57,10 @@ func OpenRoll(path, formerPath string) (Roll, error) {
 }
 
 // enrol notes a caller, and returns the least Run with which it counts as running.
-func (r Roll) enrol(q query) (run int64) {
+func (r Roll) enrol(q query) int64 {
 	now, name := time.Now(), fleet.GivenName(q.Caller)
 	old, known := r.Get(name)
-	if run = q.Run; run == 0 { // release 0.7.1 states none
-		if run = old.Run; !known || old.Left && !q.Drained {
-			run = max(now.UnixMilli(), old.next())
-		}
-	}
-	r.Merge(presence{Name: name, Run: run, Left: q.Drained, Seen: now.Truncate(rollPrecision).Unix()})
+	r.Merge(presence{Name: name, Run: q.Run, Left: q.Drained, Seen: now.Truncate(rollPrecision).Unix()})
 	if r.Durable() && !q.Drained && (!known || old.Left) {
 		saved := make(chan struct{})
 		go func() {
@@ -79,19 +74,6 @@ func (r Roll) enrol(q query) (run int64) {
 	}
 	latest, _ := r.Get(name)
 	return latest.next()
-}
-
-// strikeOffDrained is for nodes of release 0.7.1, which tell only gossip that they leave.
-func (r Roll) strikeOffDrained(view *fleet.View) {
-	for _, member := range slices.Concat(view.Alive, view.Absent) {
-		if !member.Drained || member.KeepsDiskSets {
-			continue
-		}
-		if p, known := r.Get(member.GivenName()); known && time.Since(time.UnixMilli(p.Run)) > gossipLag {
-			p.Left = true
-			r.Merge(p)
-		}
-	}
 }
 
 // running names the nodes that may be, those that have called most lately first.

@@ -56,19 +56,6 @@ func TestWordOfADrainDoesNotStrikeOffALaterProcess(t *testing.T) {
 	wantRunning(t, "after a restart with a slow clock", saw, "edge")
 }
 
-func TestTheRollFollowsANodeOfTheEarlierRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r, drained := testkit.Must(OpenRoll("", "")), &fleet.View{Absent: []fleet.Member{{Name: "old", Drained: true}}}
-		r.enrol(query{Caller: "old"})
-		time.Sleep(time.Minute)
-		r.strikeOffDrained(drained)
-		wantRunning(t, "after its drain", r)
-		r.enrol(query{Caller: "old"})
-		r.strikeOffDrained(drained)
-		wantRunning(t, "after a start that gossip has not told of", r, "old")
-	})
-}
-
 func TestANewcomerIsOnDiskAtOnceAndADrainOnceTheNodeCloses(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "members.log")
 	testkit.Must(0, os.WriteFile(path, []byte("damaged"), 0o600))

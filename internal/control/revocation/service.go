@@ -21,17 +21,16 @@ type Config struct {
 	peers.Peers
 	Store       *Store
 	Roll        Roll
-	Voters      func() fleet.Voters           // as fleet.Fleet.VotersOrStandIns
-	NamedVoters func() fleet.Voters           // as fleet.Fleet.Voters
-	VotersID    func() string                 // as fleet.Fleet.VotersID
-	VotersFlag  string                        // the one that lists them
-	Joined      func() bool                   // as fleet.Fleet.Joined
-	Called      func() bool                   // as fleet.Fleet.Called
-	Refresh     func(context.Context, string) // as fleet.Fleet.Refresh
-	Changed     func()                        // ends the sessions of those who are now revoked
-	File        *token.Revocations            // the node's --revoked-file, or nil
-	Rumour      *fleet.Rumour                 // that the fleet has a list
-	NewFleet    bool                          // no node can have entries from before this one's start
+	Voters      func() fleet.Voters // as fleet.Fleet.VotersOrStandIns
+	NamedVoters func() fleet.Voters // as fleet.Fleet.Voters
+	VotersID    func() string       // as fleet.Fleet.VotersID
+	VotersFlag  string              // the one that lists them
+	Joined      func() bool         // as fleet.Fleet.Joined
+	Called      func() bool         // as fleet.Fleet.Called
+	Changed     func()              // ends the sessions of those who are now revoked
+	File        *token.Revocations  // the node's --revoked-file, or nil
+	Rumour      *fleet.Rumour       // that the fleet has a list
+	NewFleet    bool                // no node can have entries from before this one's start
 	Shortcuts   Shortcuts
 	Log         *slog.Logger
 }
@@ -117,7 +116,6 @@ func (s *Service) Follow(ctx context.Context) {
 // follow fetches the latest changes. A voter reads all keepers, and so does a node that needs a lease. Any other asks one voter.
 // It also reads a node that is ahead, so an entry returns to the voters for as long as any node has it.
 func (s *Service) follow(ctx context.Context) {
-	s.config.Roll.strikeOffDrained(s.config.Members())
 	if ahead := s.ahead.names(); len(ahead) > 0 { // one a round, since the rest mostly have the same, and show that in their next calls
 		node := ahead[rand.N(len(ahead))]
 		if _, answered := s.fetch(ctx, node); answered {

@@ -21,7 +21,7 @@ import (
 	"spillway.example/spillway/internal/control/token"
 )
 
-// stored is the content of a node's file. Release 0.7.1 must find every entry in it after a rollback, so it is not a replica's own file.
+// stored is the content of a node's file. Earlier releases wrote it so, and must read it after a rollback, so it is not a replica's own file.
 type stored struct {
 	Entries  []Entry   `json:"entries"`
 	DiskSets []diskSet `json:"disk_sets,omitempty"`

@@ -34,8 +34,6 @@ const (
 	enrolWithin = followInterval / 2
 	// complainEvery is how often the log repeats that a node refuses tokens, or will.
 	complainEvery = 60 * followInterval
-	// gossipLag is how long gossip may go on saying that a node is drained, although it has started again.
-	gossipLag = 10 * followInterval
 	// replaceAfter is how long a member of a diskSet must be away before another takes its place. It outlasts a restart, and a fleet's stop.
 	replaceAfter = 60 * followInterval
 )

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// limitedWatch means Watch. Release 0.7.1 ignores the claims of Limits, but refuses this action. See journal/token-terms.md.
+	// limitedWatch means Watch. Sites sign it into tokens with Limits. See journal/token-terms.md.
 	limitedWatch Action = "watch-limited"
 	// maxListed bounds the list of streams, which goes to a session's backups with each lease.
 	maxListed = 64
@@ -41,13 +41,6 @@ func (l *Limits) read(claims map[string]json.RawMessage) error {
 
 func (l *Limits) any() bool {
 	return l.Until != nil || l.Streams != nil || l.MaxLayer != nil || l.Screens != nil
-}
-
-// HasLimits reports whether a token has any, without checking it.
-func HasLimits(token string) bool {
-	var claims tokenClaims
-	_, _, _ = jwt.NewParser().ParseUnverified(token, &claims) // whoever checks it finds what is wrong
-	return claims.any()
 }
 
 // terms returns a *signal.Refusal for limits that make no sense, since ignoring them would give more than the site meant.

@@ -75,7 +75,7 @@ func (j *judge) node(n status.Node) {
 	if n.Has("edge") && n.Capacity == (status.Capacity{}) {
 		j.warn(n.Name, "its link's capacity is not stated, so it finds that out from a crowd", "Give it --max-mbit and --max-packets, which `spillway calibrate` measures.")
 	}
-	if n.Setup == nil { // it is of release 0.7.1
+	if n.Setup == nil {
 		return
 	}
 	if n.Setup.Voters < 3 {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -66,19 +65,10 @@ func (c Client) do(ctx context.Context, method, path string, answer any) error {
 	return c.send(ctx, method, path, nil, answer)
 }
 
-// send calls the API. A node of release 0.7.1 has some of it at other addresses, and an upgrade begins by draining such nodes.
+// send calls the API.
 func (c Client) send(ctx context.Context, method, path string, message, answer any) error {
-	err := c.request(ctx, method, API+path, message, answer)
-	if errors.Is(err, errNoAPI) {
-		if path, query, _ := strings.Cut(path, "?"); path == "/fleet" {
-			return c.request(ctx, method, strings.TrimSuffix("/fleet.json?"+query, "?"), message, answer)
-		}
-		return c.request(ctx, method, path, message, answer)
-	}
-	return err
+	return c.request(ctx, method, API+path, message, answer)
 }
-
-var errNoAPI = errors.New("is it a node's admin listener?")
 
 // request makes one with a JSON body, unless the message is nil.
 func (c Client) request(ctx context.Context, method, path string, message, answer any) error {
@@ -117,7 +107,7 @@ func (c Client) request(ctx context.Context, method, path string, message, answe
 		var problem signal.Problem
 		isFrontDoor := response.Header.Get("Access-Control-Allow-Origin") != ""
 		if isFrontDoor || json.NewDecoder(response.Body).Decode(&problem) != nil {
-			return fmt.Errorf("%s answers %s; %w", base, response.Status, errNoAPI)
+			return fmt.Errorf("%s answers %s; is it a node's admin listener?", base, response.Status)
 		}
 		return &signal.Refusal{Reason: problem.Reason, Detail: problem.Detail}
 	}
