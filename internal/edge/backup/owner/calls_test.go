@@ -30,7 +30,7 @@ func TestALateCallWithIntroductionsIsFollowedByABareRenewal(t *testing.T) {
 				t.Error("a call renews nothing")
 			}
 			carried = append(carried, len(request.Begun))
-			p.Peer.Answered(mono.Start, roundTrip, 0, new(message.Reply))
+			p.Answered(mono.Start, roundTrip, 0, new(message.Reply))
 		}
 		if !slices.Equal(carried, want) {
 			t.Errorf("calls of %v carry %v introductions, and not %v", roundTrip, carried, want)
