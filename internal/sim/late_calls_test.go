@@ -16,6 +16,7 @@ func init() {
 	schedules["late-calls-at-busy-edges"] = schedule{lateCallsAtBusyEdges, 8}
 	schedules["late-calls-at-quiet-edges"] = schedule{lateCallsAtQuietEdges, 8}
 	schedules["late-calls-and-a-dead-edge"] = schedule{edgeDiesUnderALongTerm, 8}
+	schedules["new-sender-at-busy-edges"] = schedule{senderChangesAtBusyEdges, 8}
 	schedules["late-hosts"] = schedule{hostsLoseHalfTheirTime, 8}
 	schedules["zones-of-one-edge"] = schedule{func(w *world) { zonesOfOneEdge(w, 80, 4) }, 1}
 	schedules["zones-of-one-edge-few"] = schedule{func(w *world) { zonesOfOneEdge(w, 10, 12) }, 8}
@@ -112,6 +113,22 @@ func edgeDiesUnderALongTerm(w *world) {
 			w.failf("%s still has the long term", s.name)
 		}
 	}
+}
+
+// senderChangesAtBusyEdges kills the origin. The new sender's first keyframe waits for one call, and not for a lease of every session.
+// An edge then dies, perhaps before its backups have those leases.
+func senderChangesAtBusyEdges(w *world) {
+	const within = 250 * time.Millisecond // of the first viewer
+	crowd, began := w.seatAtCost(5, 16, 0.4, func(l *layout) { l.senderQuery = "?origin=origin-1" }), now()
+	w.kill(w.origins[0])
+	time.Sleep(between(w, 1500*time.Millisecond, 4*time.Second))
+	first := forever
+	for _, v := range crowd {
+		first = min(first, v.longestGap(since(began)).to)
+	}
+	w.expect(crowd, 0, "waited for its backups", func(v *watcher) bool { return v.longestGap(since(began)).to > first+within })
+	w.kill(w.edge(crowd[0].edgeAt(now())))
+	time.Sleep(resumeWithin)
 }
 
 // hostsLoseHalfTheirTime stops some edges' machines for up to 400 ms at a time. The others' viewers notice nothing.

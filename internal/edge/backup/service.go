@@ -133,7 +133,7 @@ func (s *Service) review(now mono.Time) mono.Time {
 
 // Exchange answers another node. The context ends when that node's connection does.
 func (s *Service) Exchange(connection context.Context, request Request) Reply {
-	reply := Reply{Process: s.self, Extends: s.edge != nil, Verdicts: make([]message.Verdict, len(request.Proposals))}
+	reply := Reply{Process: s.self, Extends: s.edge != nil, HeedsLeft: s.edge != nil, Verdicts: make([]message.Verdict, len(request.Proposals))}
 	if s.edge != nil {
 		reply.Condition = s.edge.Condition()
 	}

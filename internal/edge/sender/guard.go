@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/media"
 )
 
 // This file keeps the streams from sending what a backup would not know of, and could repeat.
@@ -21,20 +22,27 @@ const (
 // parkAfter is longer than a migrated viewer waits for a keyframe if the sender can be asked at once.
 const parkAfter = 500 * time.Millisecond
 
-// PublicationsChanged reports a change of the publications that the viewer follows. A backup that went on in an earlier one
+// Follower is told of changes of the publications that a viewer follows.
+type Follower interface {
+	Leave(now mono.Time, name media.PublicationName)
+	Follow(now mono.Time)
+}
+
+// TellPublications tells the backups of such changes. One that went on in an earlier publication
 // would order frames by their time alone, and could repeat what a sender with less lag has shown.
-func (tx *Sender) PublicationsChanged() (change Change) {
+func (tx *Sender) TellPublications(now mono.Time, backups Follower) {
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		switch followed := s.frames.Followed(); {
 		case followed == s.backedUp:
 		case s.backedUp == 0:
-			s.backedUp, change = followed, max(change, Changed)
+			s.backedUp = followed
+			backups.Follow(now)
 		default:
-			s.backedUp, change = followed, Outdated
+			backups.Leave(now, s.backedUp)
+			s.backedUp = followed
 		}
 	}
-	return change
 }
 
 // ParkStreams parks the streams of a viewer from another edge that have long been waiting for their first keyframe.

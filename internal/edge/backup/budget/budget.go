@@ -158,6 +158,8 @@ const (
 	RestInterval = time.Second
 	// RefreshInterval bounds the age of the state that a backup has of a thin stream.
 	RefreshInterval = 30 * time.Second
+	// SpreadOver is how long an edge with long terms takes for work that all its sessions need at once, and that can wait.
+	SpreadOver = 5 * time.Second
 	// LineupDelay is how long a change of a session's lineup may wait to be told to its backups.
 	LineupDelay = 10 * time.Second
 )

@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/edge/cache"
 	"spillway.example/spillway/internal/edge/egress"
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/repair"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/rtc/offer"
@@ -41,6 +42,7 @@ type Reply struct {
 	Condition Condition
 	Votes     []lease.Process `codec:",omitempty"` // one for each claim
 	Extends   bool            `codec:",omitempty"` // it heeds a renewal's Extension and a Witnessed lease, which release 0.7.1 does not
+	HeedsLeft bool            `codec:",omitempty"` // it heeds a renewal's Left, which release 0.8.0 does not
 
 	Holds      []uint64              `codec:",omitempty"` // one number for each begun session; zero if it does not stand by
 	Candidates []transport.Candidate `codec:",omitempty"` // where it stands by; also in the reply to a first call
@@ -75,6 +77,8 @@ type Renewal struct {
 	Panel  []Arbiter `codec:",omitempty"` // until the backup has granted a renewal
 	Node   string    `codec:",omitempty"` // the owner's name, likewise
 	Leases []Lease   `codec:",omitempty"`
+	// Left names publications that the pact's sessions may have left, whatever their leases say. It goes only to a backup that HeedsLeft.
+	Left []media.PublicationName `codec:",omitempty"`
 	// Allowance is how much more patience than usual the backup needs, for the distance between two zones and for the Margin. It goes with the Panel.
 	Allowance time.Duration `codec:",omitempty"`
 	// Margin is the lease.Margin in that and in the Extension. Release 0.8.0 takes it for distance, and so waits longer for a paused owner.

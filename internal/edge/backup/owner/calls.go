@@ -80,7 +80,7 @@ type Call struct {
 	asked   []*proposal
 	doubted []*bond
 
-	transfers, leases int // how many it carries
+	transfers, leases, left int // how many it carries
 }
 
 // Call puts what is waiting for a peer into a request. Leases and transfers are sent again after a failure.
@@ -119,7 +119,7 @@ func (o *Owner) Call(now mono.Time, to *peer.Peer, request *message.Request) Cal
 	}
 	if c.pact != nil {
 		request.Renewal = c.pact.renewal(p.side.Renewal(), o.config.Name)
-		c.leases = len(request.Renewal.Leases)
+		c.leases, c.left = len(request.Renewal.Leases), len(request.Renewal.Left)
 	}
 	return c
 }

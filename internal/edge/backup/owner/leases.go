@@ -37,6 +37,7 @@ type leases struct {
 	askedAt   mono.Time
 	path      udp.Ends  // to the viewer, as of the latest lease or the one that is due
 	staleAt   mono.Time // when the backups are to be sent the session's state again
+	retellAt  mono.Time // that may wait until then, for a publication that it has left
 	pressing  bool      // that is not to wait for their next renewals
 	awaited   uint64    // nothing may be sent while a backup can hold a lease with a lower number
 

@@ -40,6 +40,7 @@ type Owner struct {
 	sweepAt    mono.Time // when to look over all the sessions' backups
 	pace       pace
 	recallable []*session // that await their turn
+	replaceAt  mono.Time  // when a pact may next be ended for a worn panel
 	draining   bool
 	busyAt     mono.Time // when the edge last was
 	handedOver atomic.Int64

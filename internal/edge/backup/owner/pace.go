@@ -2,6 +2,7 @@ package owner
 
 import (
 	"sync/atomic"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/budget"
@@ -49,6 +50,19 @@ func (p *pace) refill(now mono.Time, sessions int, late func() bool) {
 	p.owed -= float64(turns)
 	p.turns.Store(min(p.turns.Load()+turns, max(turns, budget.RepairBurst)))
 	p.beatAt = now.NextBeat(lease.RenewInterval)
+}
+
+// mayReplace reports whether to end a pact whose panel has lost a node. All pacts lose the same one, and each of their sessions then needs
+// three leases. So an edge whose calls may be late ends them a few at a time, unless the backup could no longer win.
+func (o *Owner) mayReplace(now mono.Time, t *pact) bool {
+	if t.margin == 0 || !t.panel.Elects(t.id, t.id.Backup) {
+		return true
+	} else if now < o.replaceAt {
+		return false
+	}
+	share := float64(t.size()) / float64(lease.MaxBackups*max(len(o.sessions), 1))
+	o.replaceAt = max(o.replaceAt, now.Add(-lease.RenewInterval)).Add(time.Duration(share * float64(budget.SpreadOver)))
+	return true
 }
 
 // callsAreLate reports whether half of the backups or more have been slow to answer. One alone may have troubles of its own.

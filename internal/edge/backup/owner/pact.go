@@ -28,6 +28,7 @@ type pact struct {
 	spent       atomic.Uint64                  // how many of its bonds have been, so that sessions at rest notice
 	sessions    [lease.MaxBackups]atomic.Int64 // by the rank that its backup has for them
 	successions sync.Map                       // packed, by the second pact
+	left        left
 	mail        mailbox.Box[ask]
 	grantedAt   atomic.Int64  // when the latest granted renewal was sent
 	hurried     atomic.Bool   // a keyframe waits for the next renewal
@@ -63,6 +64,7 @@ type bond struct {
 	withdrawn atomic.Bool // the shard has asked for that
 
 	// These belong to the shard.
+	awaitsLeft  int64        // how many of the pact's left publications the backup must know of
 	lostAt      mono.Time    // when it first found the pact lost
 	asked, read *lease.Terms // of the latest lease, and of the latest whose grant it has seen
 	unwitnessed uint64       // the number of the latest lease that allows no appeal
@@ -97,7 +99,7 @@ func (p *backupPeer) tendPact(now mono.Time) mono.Time {
 		t.usedAt = now
 	}
 	// A panel that has lost a node, or has given some of its votes, might not decide the next failure.
-	t.ending = t.ending || t.panel.Worn(now, t.id) || t.panel.Claimed() || !p.Condition.Willing || now.Sub(t.usedAt) > budget.EmptyLimit
+	t.ending = t.ending || t.panel.Worn(now, t.id) && p.owner.mayReplace(now, t) || t.panel.Claimed() || !p.Condition.Willing || now.Sub(t.usedAt) > budget.EmptyLimit
 	return min(next, now.NextBeat(lease.RenewInterval))
 }
 
@@ -145,7 +147,7 @@ func (p *backupPeer) openPact(now mono.Time) {
 	p.side.Open(now, o.config.Process, p.Process, timing.extension+timing.margin)
 	p.pact = &pact{
 		id: p.side.Pact(), arbiters: arbiters, panel: o.peers.NewPanel(arbiters), bonds: map[message.HoldID]*bond{},
-		timing: timing, outlivesZone: p.Extends && o.peers.CouldWinAlone(p.Peer, arbiters, nil),
+		timing: timing, left: left{heeded: p.HeedsLeft}, outlivesZone: p.Extends && o.peers.CouldWinAlone(p.Peer, arbiters, nil),
 		usedAt: now, openedAt: now, renewedAt: o.loop.Clock.Now(), closed: make(chan struct{}), resumed: p.resumes,
 	}
 	p.pact.appealable, p.resumes = p.pact.outlivesZone && !o.choice.Alone(), false
@@ -164,6 +166,13 @@ func (p *backupPeer) reviewPact(now mono.Time, mayEnd, late bool) (sessions int6
 		return t.size()
 	}
 	return 0
+}
+
+// hurry has the next renewal sent at once. Shards call it.
+func (t *pact) hurry(o *Owner) {
+	if !t.hurried.Load() && !t.hurried.Swap(true) {
+		o.loop.Kick()
+	}
 }
 
 // urgent reports whether the next call should not wait for the usual renewal.
@@ -187,6 +196,7 @@ func (t *pact) renewal(r lease.Renewal, node string) *message.Renewal {
 	if !t.renewed {
 		renewal.Panel, renewal.Node, renewal.Allowance, renewal.Margin = t.arbiters, node, t.allowance+t.margin, t.margin
 	}
+	renewal.Left = t.left.untold()
 	renewal.Leases = make([]message.Lease, min(len(t.asks), message.MaxLeases))
 	for i := range renewal.Leases {
 		renewal.Leases[i] = *t.asks[i].lease
@@ -202,6 +212,7 @@ func (p *backupPeer) renewalAnswered(c *Call, reply *message.Reply) {
 		return
 	}
 	t.grantedAt.Store(int64(c.at))
+	t.left.told.Add(int64(c.left))
 	t.renewed, t.renewedAt, t.ending = true, c.run, t.ending || reply.Contested
 	for _, a := range message.Take(&t.asks, c.leases) {
 		if a.bond.granted.Store(a.terms); a.granted != nil {

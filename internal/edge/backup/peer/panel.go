@@ -133,6 +133,17 @@ func (n *Panel) CouldElect(pact lease.Pact, side lease.Process) bool {
 	return votes.Winner(&n.voters, pact) == side
 }
 
+// Elects reports whether a side would win with the votes of the arbiters that answer.
+func (n *Panel) Elects(pact lease.Pact, side lease.Process) bool {
+	var votes lease.Tally
+	for i, p := range n.peers {
+		if p.Health == Up && p.Process == n.voters[i].Process {
+			votes[i] = side
+		}
+	}
+	return votes.Winner(&n.voters, pact) == side
+}
+
 // Peers returns the arbiters.
 func (n *Panel) Peers() []*Peer { return n.peers }
 

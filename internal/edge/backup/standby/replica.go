@@ -8,6 +8,7 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/message"
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
@@ -20,13 +21,14 @@ type replica struct {
 	owner         *ownerState // the latest to speak of it
 	hold          lease.Hold
 	latest        message.Lease
-	notedAt       mono.Time      // when that came
-	viewer        netip.AddrPort // where an owner last reached it
-	paths         []udp.Ends     // on which it has heard the viewer
-	connected     bool           // the viewer is known to have finished its handshake
-	expectedAfter uint64         // the serial of the request after which its owner's zone fell silent, once room is being made for it
-	fate          atomic.Int32   // once it has been won
-	lapsed        bool           // its standby has closed
+	notedAt       mono.Time               // when that came
+	viewer        netip.AddrPort          // where an owner last reached it
+	paths         []udp.Ends              // on which it has heard the viewer
+	connected     bool                    // the viewer is known to have finished its handshake
+	expectedAfter uint64                  // the serial of the request after which its owner's zone fell silent, once room is being made for it
+	left          []media.PublicationName // as its owner had said in the pact that has been won
+	fate          atomic.Int32            // once it has been won
+	lapsed        bool                    // its standby has closed
 }
 
 // The fates of a replica that has been won. The first to be chosen holds.

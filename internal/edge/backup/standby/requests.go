@@ -118,11 +118,13 @@ func (b *Backup) renew(now mono.Time, o *ownerState, renewal *message.Renewal, r
 	}
 	if pact != earlier {
 		o.panel, o.node, o.allowance, o.margin = b.peers.NewPanel(renewal.Panel), renewal.Node, renewal.Allowance-renewal.Margin, renewal.Margin
+		o.left = nil
 		if o.zone = b.peers.ForeignZone(o.node); o.zone != "" {
 			b.expectAt = now
 		}
 		b.loop.Kick() // there is a new deadline to watch
 	}
+	o.noteLeft(renewal.Left)
 	reply.Contested = o.panel.Claimed()
 	for i := range renewal.Leases {
 		l := &renewal.Leases[i]

@@ -56,7 +56,7 @@ func (b *Backup) inherit(o *ownerState, won lease.Inheritance) {
 			}
 			bySuccession[key], b.contests = c, append(b.contests, c)
 		}
-		c.replicas = append(c.replicas, r)
+		r.left, c.replicas = o.left, append(c.replicas, r)
 	}
 	b.loop.Kick()
 }

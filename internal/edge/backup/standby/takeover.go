@@ -125,6 +125,7 @@ func (t *Takeover) Stagger() time.Duration { return t.replica.description.Stagge
 
 // Try has the edge go on with the session. After ErrNoRoomYet, it is to be passed on or tried again.
 func (t *Takeover) Try() error {
+	t.replica.forgetLeft()
 	err := t.seat()
 	switch arrival := t.migration.Arrival; {
 	case err == nil:

@@ -11,6 +11,7 @@ import (
 	"spillway.example/spillway/internal/edge/backup/message"
 	"spillway.example/spillway/internal/edge/backup/peer"
 	"spillway.example/spillway/internal/edge/lease"
+	"spillway.example/spillway/internal/media"
 )
 
 // This file decides when a backup takes an owner for failed.
@@ -23,10 +24,11 @@ type ownerState struct {
 	node      string
 	zone      string // empty if it is this edge's own
 	side      lease.Backup
-	panel     *peer.Panel   // of the latest pact
-	allowance time.Duration // likewise, for the distance
-	margin    time.Duration // and for late calls
-	unheard   []*peer.Peer  // the arbiters of this pact and earlier ones whose latest calls have failed
+	panel     *peer.Panel             // of the latest pact
+	allowance time.Duration           // likewise, for the distance
+	margin    time.Duration           // and for late calls
+	left      []media.PublicationName // that its sessions may have left
+	unheard   []*peer.Peer            // the arbiters of this pact and earlier ones whose latest calls have failed
 
 	news              // that it has yet to be told
 	told   news       // in the latest reply, which it may not have read
