@@ -118,15 +118,19 @@ func edgeDiesUnderALongTerm(w *world) {
 // senderChangesAtBusyEdges kills the origin. The new sender's first keyframe waits for one call, and not for a lease of every session.
 // An edge then dies, perhaps before its backups have those leases.
 func senderChangesAtBusyEdges(w *world) {
-	const within = 250 * time.Millisecond // of the first viewer
+	const within = 180 * time.Millisecond // later than the last frame was, at the median. A keyframe takes about 110 of those
 	crowd, began := w.seatAtCost(5, 16, 0.4, func(l *layout) { l.senderQuery = "?origin=origin-1" }), now()
 	w.kill(w.origins[0])
 	time.Sleep(between(w, 1500*time.Millisecond, 4*time.Second))
-	first := forever
-	for _, v := range crowd {
-		first = min(first, v.longestGap(since(began)).to)
-	}
-	w.expect(crowd, 0, "waited for its backups", func(v *watcher) bool { return v.longestGap(since(began)).to > first+within })
+	w.expect(crowd, 0.5, "waited for its backups", func(v *watcher) bool {
+		resumed := v.longestGap(since(began)).to
+		i := slices.IndexFunc(v.frames, func(f shown) bool { return f.at >= resumed })
+		if i < 1 {
+			return true
+		}
+		last, next := v.frames[i-1], v.frames[i]
+		return next.at-last.at-time.Duration(next.number-last.number)*w.layout.stream.interval() > within
+	})
 	w.kill(w.edge(crowd[0].edgeAt(now())))
 	time.Sleep(resumeWithin)
 }
