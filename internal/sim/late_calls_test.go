@@ -20,6 +20,7 @@ func init() {
 	schedules["late-hosts"] = schedule{hostsLoseHalfTheirTime, 8}
 	schedules["zones-of-one-edge"] = schedule{func(w *world) { zonesOfOneEdge(w, 80, 4) }, 1}
 	schedules["zones-of-one-edge-few"] = schedule{func(w *world) { zonesOfOneEdge(w, 10, 12) }, 8}
+	provoke("first-late-calls-freeze-quiet-edges", firstLateCallsAtQuietEdges, `for late calls`, 2)
 }
 
 // edgeLossGap is the large scenarios' limit on the gap of a dead edge's viewers.
@@ -72,6 +73,13 @@ func lateCallsAtBusyEdges(w *world) {
 	time.Sleep(between(w, time.Second, 12*time.Second))
 	mend()
 	time.Sleep(10 * time.Second)
+	w.expectCalm(crowd, began, "for late calls")
+}
+
+func firstLateCallsAtQuietEdges(w *world) {
+	crowd, began := w.seatAtCost(4, 4, 0.02), now()
+	w.delayCalls(400 * time.Millisecond)
+	time.Sleep(3 * time.Second)
 	w.expectCalm(crowd, began, "for late calls")
 }
 

@@ -36,6 +36,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
+- [Late calls freeze healthy edges, again and again](late-calls-freeze-healthy-edges.md)
 - [A zone that is cut off loses its pacts with the others](a-cut-off-zone-loses-its-pacts.md)
 - [A far backup's call was given up too soon, which left its sessions uncovered](a-far-call-is-given-up-too-soon.md)
 - [An edge that had won an appeal repeated its backup's frames](an-appeal-repeats-a-backups-frames.md)
@@ -167,6 +168,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [AV1 by SRT goes on air as audio alone](av1-by-srt-becomes-audio.md)
 - [A session goes to a backup that lacks one of its streams](backup-lacks-a-stream.md)
 - [A backup played past a drain's cursor, and the next edge repeated those frames](backup-plays-past-a-drain.md)
+- [Second backups crowd onto 24 edges](backups-crowd-onto-few-edges.md)
 - [Backups kept a viewer's old address](backups-keep-an-old-address.md)
 - [A session loses its backups for good](backups-lost-for-good.md)
 - [One bad keyframe ends a recording](bad-keyframe-ends-a-recording.md)
@@ -353,6 +355,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session is given to a backup that cannot serve it](heir-cannot-serve.md)
 - [A brief split ends the stock sessions that have just migrated](heir-enters-a-lapsed-pact.md)
 - [An edge that cannot measure a migrated viewer's link picks the wrong layer](heir-picks-the-wrong-layer.md)
+- [An heir's backup could begin within the first owner's longer term](heirs-backup-begins-within-a-longer-term.md)
 - [A request that the primary's path holds arrives beside the standby's](held-request-meets-the-standbys.md)
 - [A node that was often held up never became ready beside a silent origin](held-up-node-never-ready.md)
 - [A caster who came back from an outage still replaced her successor](held-up-offer.md)
@@ -482,6 +485,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A node under a new name admits the holders that it had revoked](new-name-loses-revocations.md)
 - [A new relay had nothing from before its fetch](new-relay-lacked-earlier-chunks.md)
 - [A new secret or host name gave a node an empty state directory](new-secret-or-host-name-loses-the-state.md)
+- [A new sender's first keyframe waits for every session's leases](new-sender-waits-for-leases.md)
 - [Newcomers go to an edge that no viewer reaches](newcomers-go-to-an-unreached-edge.md)
 - [Beside a silent machine, a page whose stream had ended never found the next](next-stream-never-found.md)
 - [`SpillwaySeatsRunningOut` cannot fire with a reserve](no-alert-with-a-reserve.md)
@@ -537,6 +541,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A newcomer's own outage had its handshake aborted](own-outage-aborts-a-handshake.md)
 - [An outage of a lone viewer's link uses up its session's places](own-outage-uses-up-places.md)
 - [Packagers on two sides of a split give two senders the same numbers](packagers-disagree-across-a-split.md)
+- [A backup wins a pact, and nobody serves the session](pact-won-without-a-lease.md)
 - [A page that had waited for minutes gave up for good](page-runs-out-of-peers.md)
 - [Two alerts paged for viewers who had no trouble](pages-for-a-senders-trouble.md)
 - [The pages gave false reasons](pages-give-false-reasons.md)

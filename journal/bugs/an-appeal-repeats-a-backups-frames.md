@@ -21,8 +21,8 @@ Both times are measured on one edge each, and a queue only makes them safer. Any
 
 - An appeal can begin while a nomination is in a queue of over a second. The backup then has the viewer's reports, and the appeal in them keeps it on probation. The session ends, at once or after 8,192 packets.
   The owner could tell the backup that it has given up, once calls get through. That was not built. `TestKnownIssues/an-appeal-crosses-a-nomination` is expected to fail.
-- A stock player has no picture after the congestion in 6 of 200 seeds of `congested-unevenly`, and in 1 of 37 of `congested-fleet`. In those that were traced, a backup won a pact without the session's latest lease, which was still in a queue.
-  It then has nothing to take over, and the owner cannot know that. The owner could end that hold, and go on if the backup reports it spent. That changes the protocol, and was not built.
+- A stock player had no picture after the congestion in 6 of 200 seeds of `congested-unevenly`, and in 1 of 37 of `congested-fleet`. In those that were traced, a backup won a pact without the session's latest lease, which was still in a queue.
+  It then has nothing to take over, and the owner cannot know that. That has since been [fixed](pact-won-without-a-lease.md).
   Entering only pacts that the backup has answered gained nothing: 9 of 200.
 - Three other causes took that schedule from 6 of 87. An owner gave up just after raising its flag late, since its patience counted from long before. A backup that had found the flag down gave a second reading only 2 s.
   And a session that was playing entered a pact whose term had run out.
