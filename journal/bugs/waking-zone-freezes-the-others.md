@@ -41,7 +41,7 @@ We then suspected the relays. A limit on bits in place of packets showed little,
 That swamps a link for 90 viewers, so the schedule limits the links only after it. Its share in the large runs is not known.
 
 **With [the long term](../term-follows-the-risk.md) while a zone is silent,** no pact failed in the two traced seeds that still fail. The schedule fails 2 of 96 fresh seeds with and without that.
-In those, 4 and 14 of 360 viewers had a gap over 0.4 s, where 8 and 18 had before. We take the rest for the link's own queue, behind the first 16 turns.
+In those, 4 and 14 of 360 viewers had a gap over 0.4 s, where 8 and 18 had in the two seeds that failed before. We take the rest for the link's own queue, behind the first 16 turns.
 
 **Tests.** `zone-wakes-beside-full-links`, `TestSessionsGetTheirBackupsAgainQuicklyUnlessCallsAreLate` and `TestAnEdgeThatWakesAndAnswersOldChecksPromptsNoNewOnes`. The schedule's links were set to 70% after it had failed at 80%. They are at 80% again, where 1 seed of 48 fails.
 The expected failure, `zone-wakes-beside-fuller-links`, has 85%, where 4 seeds of 10 fail.

@@ -36,15 +36,15 @@ func TestNoSessionGoesOnInAPublicationThatItsOwnerHasLeft(t *testing.T) {
 
 func TestAWonSessionIsUsedOrGivenBackButNeverBoth(t *testing.T) {
 	taken, spared := &replica{owner: new(ownerState)}, &replica{owner: new(ownerState)}
-	taken.decide(used)
+	taken.use()
 	for range 2 {
 		taken.giveBack()
 		spared.giveBack()
 	}
-	if len(taken.owner.spent) != 0 || !taken.decide(used) {
+	if len(taken.owner.spent) != 0 || !taken.use() {
 		t.Error("a session that may have been served is reported spent")
 	}
-	if len(spared.owner.spent) != 1 || spared.decide(used) {
+	if len(spared.owner.spent) != 1 || spared.use() {
 		t.Error("a session that was given back is not reported once, or can still be served")
 	}
 }

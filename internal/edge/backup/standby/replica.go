@@ -38,10 +38,8 @@ const (
 	givenBack       // it has done neither and never will, which the last owner is told
 )
 
-// decide reports whether the replica's fate is the given one, after choosing that if it may. Any goroutine may call it.
-func (r *replica) decide(fate int32) bool {
-	return r.fate.CompareAndSwap(undecided, fate) || r.fate.Load() == fate
-}
+// use reports whether the edge may send on the session or pass it on. It can then no longer be given back. Any goroutine may call it.
+func (r *replica) use() bool { return r.fate.CompareAndSwap(undecided, used) || r.fate.Load() == used }
 
 // giveBack spends the hold of a replica that has been won, unless it has been used. An owner that is alive can then go on.
 func (r *replica) giveBack() {

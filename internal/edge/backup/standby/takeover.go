@@ -151,7 +151,7 @@ func (t *Takeover) seat() error {
 	if err := t.readFlag(mono.Now()); err != nil {
 		return err
 	}
-	if !r.decide(used) {
+	if !r.use() {
 		r.standby.Close()
 		return ErrOwnerGoesOn
 	}
@@ -181,7 +181,7 @@ func (t *Takeover) PassOn(refusal error) bool {
 		return false
 	}
 	taker, ok := m.Arrival.Taker()
-	if !ok || (m.OnProbation || r.latest.FlagWindow != 0) && !taker.HeedsProbation() || t.passOnUntil == 0 && mono.Now().Sub(m.StoppedAt) < budget.TurnWait && r.backup.edge.Condition().Room > 0 || !taker.Promises(mono.Now()) || !r.decide(used) {
+	if !ok || (m.OnProbation || r.latest.FlagWindow != 0) && !taker.HeedsProbation() || t.passOnUntil == 0 && mono.Now().Sub(m.StoppedAt) < budget.TurnWait && r.backup.edge.Condition().Room > 0 || !taker.Promises(mono.Now()) || !r.use() {
 		return false
 	}
 	r.standby.Close()
