@@ -1,10 +1,12 @@
 package edge
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/liveness"
 )
 
 const (
@@ -17,9 +19,14 @@ const (
 	drainOverlap = 5 * time.Second
 	// drainLimit is the longest group that we carry.
 	drainLimit = 11 * time.Second
+	// optionalExtra is how much longer a move that need not be made waits for a keyframe.
+	optionalExtra = 30 * time.Second
+	// A viewer who need not move is taken to have found no other edge if it is still here strandedAfter the end of its last picture.
+	// It then has answerWithin to show that it is.
+	strandedAfter, answerWithin = 1200 * time.Millisecond, 2 * time.Second
 )
 
-// departureStage is how far a viewer is in moving to another edge by itself. It only ever rises.
+// departureStage is how far a viewer is in moving to another edge by itself. It falls only if an optional move is called off.
 type departureStage uint8
 
 const (
@@ -35,12 +42,16 @@ type departure struct {
 	soundUntil mono.Time    // its session then lasts this long for the audio, even if the video has ended
 	seekFrom   mono.Time    // it is not handed over for a stream that it lacks any earlier
 	fledAt     mono.Time    // when it was first to leave a degraded edge
+	stoppedAt  mono.Time    // when the last picture of an optional move ended
+	checkedAt  mono.Time    // when the viewer was last checked on since
 	askedUntil atomic.Int64 // until when the control loop wants it handed over, or mono.Never once it has been
 	stage      departureStage
-	hadRoom    bool // other edges had some when it was told
-	anew       bool // it is to open a new session, although a backup might take this one
-	routed     bool // a drain has decided that
-	seeking    bool // it is one of the edge's seekers
+	optional   bool        // this edge can go on serving it, so only the viewer ends the session
+	stranded   atomic.Bool // such a move has been called off, so it is asked to make no other
+	hadRoom    bool        // other edges had some when it was told
+	anew       bool        // it is to open a new session, although a backup might take this one
+	routed     bool        // a drain has decided that
+	seeking    bool        // it is one of the edge's seekers
 }
 
 // departSoon has the viewer depart. If it heeds the news and only a picture can carry that, it is told with the next one:
@@ -86,6 +97,9 @@ func (v *viewer) hasLeft(now mono.Time, fed bool) bool {
 	if d.stage != told {
 		return false
 	}
+	if d.optional && fed && !v.edge.draining.Load() {
+		return v.hasLeftByChoice(now)
+	}
 	switch all, some := v.sender.Stopped(); {
 	case all || !fed:
 		d.leaveBy = min(d.leaveBy, now.Add(drainLinger))
@@ -93,4 +107,28 @@ func (v *viewer) hasLeft(now mono.Time, fed bool) bool {
 		d.leaveBy = min(d.leaveBy, now.Add(drainSpread))
 	}
 	return now >= d.leaveBy && (now >= d.soundUntil || !fed || !v.sender.SendsAudio(now) && !v.sender.AwaitsAudio(now))
+}
+
+// hasLeftByChoice is hasLeft for an optional move. Each picture goes on to its own keyframe, even if that is far off. A viewer who
+// has its next session then ends this one. One who stays has reached no door, or has been refused, and gets its pictures back.
+func (v *viewer) hasLeftByChoice(now mono.Time) bool {
+	d := &v.departure
+	if all, _ := v.sender.Stopped(); !all && now < d.leaveBy.Add(optionalExtra) {
+		return false
+	}
+	d.stoppedAt = cmp.Or(d.stoppedAt, now)
+	switch due := d.stoppedAt.Add(strandedAfter); {
+	case now < due:
+	case v.conn.CheckAnswered() > due:
+		d.stage, d.optional, d.anew, d.hadRoom, d.soundUntil = staying, false, false, false, 0
+		d.stranded.Store(true)
+		v.edge.standing.stranded.Store(true)
+		v.sender.PlayOn()
+	case now.Sub(due) > answerWithin: // its goodbye was lost
+		return true
+	case now.Sub(d.checkedAt) >= liveness.CheckEvery:
+		d.checkedAt = now
+		v.conn.Check()
+	}
+	return false
 }

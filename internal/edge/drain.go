@@ -107,9 +107,10 @@ func (v *viewer) departIfDue(now mono.Time) {
 		return
 	}
 	v.relieveEdge(now, backup.AllLayers)
-	if !v.cover.HandOverPlanned() && !v.sender.Arrival().Stays && !v.cover.MayBeLockedOut(now) && v.sender.SentFrameAt(now) {
+	if !v.cover.HandOverPlanned() && !v.sender.Arrival().Stays && !v.departure.stranded.Load() && !v.cover.MayBeLockedOut(now) && v.sender.SentFrameAt(now) {
 		v.departure.askedUntil.Store(int64(mono.Never))
 		v.edge.control.handedOver.Add(1)
+		v.departure.optional = v.client.overlaps
 		v.depart(now)
 	}
 }

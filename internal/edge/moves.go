@@ -87,13 +87,14 @@ func (e *Edge) inTurn(visit func(*viewer) (more bool)) {
 
 // mayBeMoved reports whether the viewer can be asked to move without need. Any goroutine may call it.
 func (v *viewer) mayBeMoved(now mono.Time) bool {
-	return v.client.overlaps && v.entry.unpinned && now.Sub(v.sender.Arrival().At) >= balance.CalmFor
+	return v.client.overlaps && v.entry.unpinned && !v.departure.stranded.Load() && now.Sub(v.sender.Arrival().At) >= balance.CalmFor
 }
 
 // moveOn has the viewer overlap its session with a new one, unless that could cost it anything. A door knows such a move by its video.
 func (v *viewer) moveOn(now mono.Time) {
 	if v.departure.stage == staying && v.sender.PlaysSteadily(now) && v.cover.CanAskAgain(now) && !v.cover.HandOverPlanned() {
 		v.edge.standing.moved.Add(1)
+		v.departure.optional = true
 		v.departAnew(now)
 	}
 }
@@ -112,7 +113,7 @@ func (v *viewer) flee(now mono.Time) {
 	if v.state != serving {
 		return
 	}
-	if d.fledAt == 0 || now.Sub(d.fledAt) > 2*outlier.LeaveWithin {
+	if d.optional = false; d.fledAt == 0 || now.Sub(d.fledAt) > 2*outlier.LeaveWithin {
 		d.fledAt = now
 	}
 	broken := v.sender.LacksFrames(now)

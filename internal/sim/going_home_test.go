@@ -88,8 +88,8 @@ func homeIsOutOfReach(w *world) {
 }
 
 // seatBeforeNewEdges seats viewers while some edges have yet to start, and then starts those.
-func (w *world) seatBeforeNewEdges(old, added, viewers int) audience {
-	w.startMigrating(old, func(l *layout) { l.doors = 1 })
+func (w *world) seatBeforeNewEdges(old, added, viewers int, changes ...func(*layout)) audience {
+	w.startMigrating(old, append(changes, func(l *layout) { l.doors = 1 })...)
 	crowd := w.arrive(viewers, time.Second)
 	time.Sleep(5 * time.Second)
 	for _, edge := range w.newServers("edge", 3, old+added)[old:] {

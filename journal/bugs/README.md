@@ -37,6 +37,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Partly fixed
 
 - [Late calls freeze healthy edges, again and again](late-calls-freeze-healthy-edges.md)
+- [An edge gives up a healthy session before its viewer has another](a-move-by-choice-leaves-viewers-dark.md)
 - [A zone that is cut off loses its pacts with the others](a-cut-off-zone-loses-its-pacts.md)
 - [A far backup's call was given up too soon, which left its sessions uncovered](a-far-call-is-given-up-too-soon.md)
 - [An edge that had won an appeal repeated its backup's frames](an-appeal-repeats-a-backups-frames.md)

@@ -307,7 +307,9 @@ func (t *receiveTrack) avoidOverlap(payload []byte) {
 		s.failure = nil // the frames before may have come in the same burst
 		v.drop(v.successor)
 		v.policy.End()
-		v.resume()
+		if v.resume(); !t.handOver.set { // the drain may have been called off. If not, its next packet says so again
+			s.handOverAt = mono.Never
+		}
 	default:
 		s.failure = errOverlap
 	}

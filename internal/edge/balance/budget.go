@@ -16,6 +16,8 @@ const (
 	leastFlight = 333
 	// reopensAfter is how long trouble must have ceased to be widespread. A fleet that has just recovered is still catching up.
 	reopensAfter = 3 * time.Second
+	// strandedRest is how long nobody is moved without need after a viewer has found no other edge. Each try costs some a second of video.
+	strandedRest = 30 * time.Second
 )
 
 // Budget bounds all the moves that an edge chooses to make: to even out, spill, evacuate, balance or go home, and for a verdict.
@@ -43,7 +45,7 @@ func (b *Budget) Step(now mono.Time, viewers int, peers outlier.Survey, flees bo
 		b.fleeing = 0
 	}
 	if peers.Widespread() {
-		b.closedUntil = now.Add(reopensAfter)
+		b.closedUntil = max(b.closedUntil, now.Add(reopensAfter))
 	}
 	rate := max(movesShare*float64(viewers), leastMoves)
 	most := rate * savesFor.Seconds()
@@ -59,6 +61,9 @@ func (b *Budget) Step(now mono.Time, viewers int, peers outlier.Survey, flees bo
 	b.owed = rest
 	b.left.Store(min(b.left.Load()+int64(whole), int64(math.Ceil(most))))
 }
+
+// NoteStranded says that a viewer who was sent away has reached no other edge. The doors may be down, which no load shows.
+func (b *Budget) NoteStranded(now mono.Time) { b.closedUntil = now.Add(strandedRest) }
 
 // Take returns how many of some moves may be made, and counts them. Only the goroutine that calls Step may call it.
 func (b *Budget) Take(wanted int) int {

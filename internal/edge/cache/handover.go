@@ -22,6 +22,11 @@ func (c *Cursor) HandOver() (after media.Position, playing bool) {
 	return c.handOver + c.shift, true
 }
 
+// CancelHandOver has the cursor go on from where it has stopped, and catch up as a joiner does.
+func (c *Cursor) CancelHandOver() {
+	c.handOver, c.stop, c.restamp, c.caughtUp = forever, forever, true, false
+}
+
 // reached returns a timestamp at or shortly before the viewer's last frame. After a migration, another edge may have sent that.
 func (c *Cursor) reached() media.Position {
 	switch {

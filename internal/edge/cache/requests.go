@@ -62,6 +62,12 @@ func (c *Cursor) waitsForBeat(now mono.Time, layer *Track) bool {
 	}
 }
 
+// KeyframeAtHand reports whether another edge could soon begin the picture: its sender answers requests, or is about to make one anyway.
+func (c *Cursor) KeyframeAtHand() bool {
+	t := c.track
+	return t == nil || !t.newest.Load().Deaf || t.untilKeyframe() > 0 && t.untilKeyframe() <= answerWithin
+}
+
 // Lose notes that the viewer has asked for a keyframe.
 func (c *Cursor) Lose() { c.lost = true }
 

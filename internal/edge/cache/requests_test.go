@@ -72,3 +72,17 @@ func TestOnlyAMoverWithoutAPictureAsksAheadOfAFrequentKeyframe(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeAmidFrequentKeyframesAsksOnlyWellClearOfBoth(t *testing.T) {
+	s := newShow(t, aligned(100)...)
+	w := s.join(nil)
+	s.run(10, w)
+	w.aim(2)
+	s.run(195, w)
+	for w.aim(0); w.KeyframeRequest(s.now) == nil && s.frame < 250; {
+		s.run(1, w)
+	}
+	if since := time.Duration(s.frame-200) * frameTime; since < routineFrom.Duration() || since > 700*time.Millisecond {
+		t.Errorf("it asked %v after the last keyframe", since)
+	}
+}

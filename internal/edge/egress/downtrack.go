@@ -23,15 +23,16 @@ type DownTrack struct {
 	// exact is set on a video track without RTX. Its repairs reuse their numbers,
 	// and with them their nonces, so each must equal the first sending byte for
 	// byte. Such a track carries nothing that varies: no padding, no transport numbers.
-	exact    bool
-	unpadded bool
-	awaited  bool       // the viewer has asked for the next packet
-	named    bool       // its keyframes carry their publication's name
-	seq      repair.Seq // of the next packet
-	rtx      repair.Seq
-	delay    playoutDelay
-	hint     hint
-	hinted   repair.Seq // the frames that begin here or later carry the hint
+	exact     bool
+	unpadded  bool
+	awaited   bool       // the viewer has asked for the next packet
+	named     bool       // its keyframes carry their publication's name
+	seq       repair.Seq // of the next packet
+	rtx       repair.Seq
+	delay     playoutDelay
+	hint      hint
+	hinted    repair.Seq // the frames that begin here or later carry the hint
+	withdrawn *withdrawnHint
 	// The first packets of the keyframe that asks for no playout delay, zero unless that holds, and of the latest frame that was to state a change.
 	unbuffered, restated repair.Seq
 
@@ -67,6 +68,13 @@ const repaired repair.Seq = -1
 type hint struct {
 	value uint32
 	set   bool
+}
+
+// withdrawnHint is one that only the frames which began in some span carry. Their repairs must still equal them.
+type withdrawnHint struct {
+	value       uint32
+	from, until repair.Seq
+	earlier     *withdrawnHint
 }
 
 // sentFrame is all that it takes to write a frame's packets again.
@@ -109,6 +117,25 @@ func (l *DownTrack) video() bool { return l.history.historyRing != nil }
 
 // Numbered reports whether the track's packets carry transport-wide numbers.
 func (l *DownTrack) Numbered() bool { return l.numberID != 0 }
+
+// WithdrawHint leaves the hint off the frames from now on.
+func (l *DownTrack) WithdrawHint() {
+	if l.hint.set {
+		l.hint, l.withdrawn = hint{}, &withdrawnHint{l.hint.value, l.hinted, l.seq, l.withdrawn}
+	}
+}
+
+func (l *DownTrack) hintOf(f *sentFrame) hint {
+	if l.hint.set && f.first >= l.hinted {
+		return l.hint
+	}
+	for w := l.withdrawn; w != nil; w = w.earlier {
+		if f.first >= w.from && f.first < w.until {
+			return hint{w.value, true}
+		}
+	}
+	return hint{}
+}
 
 // Hint puts a value on every frame from now on. Only the first call counts, so that a repair equals what it repairs.
 func (l *DownTrack) Hint(value uint32) {

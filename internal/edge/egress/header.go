@@ -46,9 +46,9 @@ func (h *header) set(l *DownTrack, f *sentFrame, rtx bool) {
 	binary.BigEndian.PutUint32(b[4:], f.timestamp)
 	binary.BigEndian.PutUint32(b[8:], ssrc)
 	size := fixedHeader
-	if l.hint.set && f.first >= l.hinted {
+	if hint := l.hintOf(f); hint.set {
 		b[0]++ // one CSRC
-		binary.BigEndian.PutUint32(b[size:], l.hint.value)
+		binary.BigEndian.PutUint32(b[size:], hint.value)
 		size += 4
 	}
 	if l.named && f.Key {

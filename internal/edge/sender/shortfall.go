@@ -81,7 +81,7 @@ func (tx *Sender) NoteDeparture(now mono.Time, departed *outlier.Departed, passe
 // LosesPackets reports whether any has lately been lost on the way to the viewer.
 func (tx *Sender) LosesPackets(now mono.Time) bool { return tx.link.Loss(now) > 0 }
 
-// PlaysSteadily reports whether every picture that has a sender is flowing, and none has lately lost its sender.
+// PlaysSteadily reports whether every picture that has a sender is flowing and can soon have a keyframe, and none has lately lost its sender.
 // A move at any other time could cost a line its keyframe, or have to start over in another publication.
 func (tx *Sender) PlaysSteadily(now mono.Time) bool {
 	for i := range tx.streams {
@@ -89,7 +89,7 @@ func (tx *Sender) PlaysSteadily(now mono.Time) bool {
 		case s.paused || s.soundOnly():
 		case p == nil && s.served != 0 && now.Sub(s.served) < source.OffAirAfter+picturePause:
 			return false
-		case p != nil && (!s.frames.OnTarget() || now.Sub(s.served) >= picturePause):
+		case p != nil && (!s.frames.OnTarget() || !s.frames.KeyframeAtHand() || now.Sub(s.served) >= picturePause):
 			return false
 		}
 	}

@@ -38,6 +38,19 @@ func (tx *Sender) StopAtKeyframe(overlaps bool) (hasAudio bool) {
 	return hasAudio
 }
 
+// PlayOn undoes StopAtKeyframe. Frames past the timestamp that do not carry it tell the viewer so.
+func (tx *Sender) PlayOn() {
+	tx.progress.stopping = false
+	tx.health.leaving.Store(false)
+	for i := range tx.streams {
+		s := &tx.streams[i]
+		s.frames.CancelHandOver()
+		if s.video.WithdrawHint(); s.sound != nil {
+			s.sound.track.WithdrawHint()
+		}
+	}
+}
+
 // stopLateLines ends the pictures of lines that have been added since then. The next session brings those.
 func (tx *Sender) stopLateLines() {
 	for i := range tx.streams {
