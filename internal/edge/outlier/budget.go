@@ -40,6 +40,8 @@ const (
 	// An edge is worse than its peers if worseRatio times their share of its viewers fare badly,
 	// and a random deal of those viewers would come out so with less than byChance.
 	worseRatio, byChance = 1.5, 1e-4
+	// Where no peer has any such viewer, byChanceAmongFew will do. A rehearsal with eight viewers could never reach the other.
+	byChanceAmongFew = 0.03
 	// leastViewers must suffer at the edge, and as many must be watching at its peers.
 	leastViewers = 3
 	// From crowdedFrom of its processor, the size of an edge's audience may be all that is wrong with it.

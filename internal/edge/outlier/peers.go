@@ -70,8 +70,12 @@ func (s share) worseThan(peers share) bool {
 	if s.bad == 0 || s.ratio() < worseRatio*peers.ratio() {
 		return false
 	}
-	chance := logChoose(s.of, s.bad) + logChoose(peers.of, peers.bad) - logChoose(s.of+peers.of, s.bad+peers.bad) // hypergeometric
-	return peers.bad == 0 || chance < math.Log(byChance)
+	return peers.bad == 0 || s.chanceBeside(peers) < byChance
+}
+
+// chanceBeside returns how likely a random deal is to come out just so. That is the hypergeometric distribution.
+func (s share) chanceBeside(peers share) float64 {
+	return math.Exp(logChoose(s.of, s.bad) + logChoose(peers.of, peers.bad) - logChoose(s.of+peers.of, s.bad+peers.bad))
 }
 
 func logChoose(n, k int) float64 {

@@ -98,3 +98,15 @@ func TestAFaultThatAllShareKeepsNoKeyframeBack(t *testing.T) {
 		t.Errorf("%d of %d edges kept keyframes back", len(saving), edges)
 	}
 }
+
+func TestAHandfulOfViewersMakeAVerdictOnlyIfChanceWouldSeldomDealThemSo(t *testing.T) {
+	for _, test := range []struct{ edges, suffering, degraded int }{{2, 3, 0}, {2, 4, 1}, {3, 3, 1}} {
+		z, degraded := newZone(test.edges, 4), 0
+		for range 20 {
+			_, degraded = z.step(firstSuffer(1, test.suffering))
+		}
+		if degraded != test.degraded {
+			t.Errorf("%+v: %d edges are degraded", test, degraded)
+		}
+	}
+}
