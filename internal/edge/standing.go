@@ -103,7 +103,7 @@ func (e *Edge) reviewStanding(now mono.Time) {
 	}
 	peers := s.surveyor.Survey(now, self, edges)
 	verdict := s.judge.Step(now, self, counts, edges, peers)
-	e.Troubled.Store(counts.Troubled > 0 && 2*counts.Troubled >= counts.Watching)
+	e.Troubled.Store(counts.Troubled > 0 && 2*counts.Troubled >= counts.Watching || verdict.Standing != signal.Well)
 	e.SavesKeyframes.Store(verdict.SavesKeyframes)
 	e.backups.Owner().SetHurried(verdict.SavesKeyframes || verdict.Standing == signal.Degraded)
 	report := healthReport{signal.Health{Standing: verdict.Standing, Watching: counts.Watching, Troubled: counts.Troubled, Size: e.seats}, verdict.Allowance}

@@ -18,7 +18,7 @@ type Store struct {
 	histories []history                                       // the writer's; that of the stream which ended last is at the end
 	lender    lender
 
-	// Troubled says that most of the edge's viewers get their video late or in part. They would probably lose a keyframe that they asked for,
+	// Troubled says that most of the edge's viewers get their video late or in part, or lately did. They would probably lose a keyframe that they asked for,
 	// and then need the request at their next edge. So they get no ration.
 	Troubled atomic.Bool
 }
