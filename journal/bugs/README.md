@@ -125,6 +125,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A loss that all viewers share lowers hundreds of them for 20 s](a-shared-loss-lowers-groups.md)
 - [Busy edges are emptied onto other busy edges](busy-edges-empty-onto-each-other.md)
 - [A replay with from= lacked a lower layer's first seconds](clip-of-a-lower-layer-begins-late.md)
+- [One stretch was listed as two holes](one-stretch-is-two-holes.md)
 - [Two stuttering edges are both emptied, where only one may be](two-stuttering-edges-both-leave.md)
 - [A sender's break counts as recorded time](a-break-counts-as-recorded.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)

@@ -88,7 +88,7 @@ func (r *Recording) ExportedHoles(audio hls.Rendition) (all []Hole) {
 			}
 		}
 	}
-	for _, h := range merged(holes) {
+	for _, h := range withoutRepeats(merged(holes)) {
 		found := Hole{From: hls.Time(h.Start - h.Ahead), Cause: h.Cause}
 		if h.End != 0 {
 			found.To = hls.Time(h.End - h.Ahead)
@@ -99,6 +99,13 @@ func (r *Recording) ExportedHoles(audio hls.Rendition) (all []Hole) {
 	}
 	slices.SortStableFunc(all, func(a, b Hole) int { return a.From.Compare(b.From) })
 	return all
+}
+
+// withoutRepeats leaves out each hole that names the same stretch as the one before, as those of two packagers may with two causes.
+func withoutRepeats(holes []hole) []hole {
+	return slices.CompactFunc(holes, func(a, b hole) bool {
+		return a.End != 0 && max(a.Start-b.Start, b.Start-a.Start, a.End-b.End, b.End-a.End) <= rounding
+	})
 }
 
 // holesOf returns a take's stored holes, and those that only its segments show.

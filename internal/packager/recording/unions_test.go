@@ -145,3 +145,14 @@ func TestWhatWaitsInMemoryIsUnfinishedAndTheNextRunAnswersForIt(t *testing.T) {
 		}
 	})
 }
+
+func TestAStretchThatTwoPackagersLackIsOneHole(t *testing.T) {
+	dir, other, segments := t.TempDir(), t.TempDir(), segmentsOf(1, 2*time.Second, 0, 12)
+	record(t, dir, slices.Concat(segments[:4], segments[8:]))
+	record(t, other, segments[:4])
+	record(t, other, segments[8:])
+	copyFiles(folderOf(other, game), folderOf(dir, game))
+	if holes := testkit.Must(Read(dir, game)).Holes(); len(holes) != 1 {
+		t.Errorf("the holes are %v", holes)
+	}
+}
