@@ -34,7 +34,7 @@ type counting struct {
 }
 
 func (n *Node) peers() peers.Peers {
-	return peers.Peers{Name: n.plan.Name, Calls: n.calls, Members: n.fleet.View}
+	return peers.Peers{Name: n.plan.Name, Calls: n.calls, Members: n.fleet.View, Voters: n.fleet.VotersOrStandIns, Strangers: n.strangers}
 }
 
 // startCounting comes before the roles start, so that the session log outlasts the last session.

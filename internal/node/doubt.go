@@ -1,13 +1,17 @@
 package node
 
 import (
+	"cmp"
+	"context"
 	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/health"
 	"spillway.example/spillway/internal/cascade/hop"
+	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge"
 	"spillway.example/spillway/internal/media"
@@ -128,6 +132,26 @@ func (n *Node) unjoined() bool {
 func (n *Node) mayLackMembers() bool {
 	_, hidden := n.fleet.HiddenOrigin()
 	return hidden || n.unjoined()
+}
+
+// strangers implements peers.Peers.Strangers. A node that has no voter to name for its doubt names itself.
+func (n *Node) strangers(ctx context.Context) peers.Strangers {
+	strangers := n.revocations.Strangers(ctx)
+	if name, hidden := n.fleet.HiddenOrigin(); hidden {
+		strangers.Enrolled = append(strangers.Enrolled, fleet.Member{Name: name, Roles: []fleet.Role{fleet.Origin}})
+	}
+	if !n.unjoined() {
+		return strangers
+	}
+	for _, voter := range n.fleet.VotersOrStandIns() {
+		if !voter.Alive {
+			strangers.Witnesses = append(strangers.Witnesses, cmp.Or(voter.Name, voter.Address))
+		}
+	}
+	if len(strangers.Witnesses) == 0 {
+		strangers.Witnesses = []string{n.plan.Name}
+	}
+	return strangers
 }
 
 // dialled reports whether a node in another process has linked to this one.

@@ -27,6 +27,9 @@ type Peers struct {
 	Name    string
 	Calls   *rpc.Endpoint
 	Members func() *fleet.View
+	// Only Gather and LiveVoters need these.
+	Voters    func() fleet.Voters
+	Strangers func(context.Context) Strangers
 }
 
 // Timeout returns how long to wait for a node's reply.
@@ -38,12 +41,12 @@ func (p Peers) Timeout(node string) time.Duration {
 	return nearTimeout
 }
 
-// Running names the members with a role that may be running, in order, or all such members for the empty role.
+// Running names the members with one of some roles that may be running, in order, or all such members for no role or the empty one.
 // One that gossip has lost may well be serving, unless it was drained first. A call to one that this node has never met fails at once.
-func (p Peers) Running(role fleet.Role) (names []string) {
+func (p Peers) Running(roles ...fleet.Role) (names []string) {
 	view := p.Members()
 	for i, member := range slices.Concat(view.Alive, view.Absent, view.Missed) {
-		if (role == "" || member.Has(role)) && (i < len(view.Alive) || !member.Drained) {
+		if hasAny(member, roles) && (i < len(view.Alive) || !member.Drained) {
 			names = append(names, member.Name)
 		}
 	}

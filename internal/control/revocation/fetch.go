@@ -47,9 +47,10 @@ func (p page) entries() replica.Page[Entry] {
 // nextPage answers another node's fetch. A caller that has all of this list, and still differs, must hold more.
 // A node that has not caught up cannot wait to see that, and reads any caller that differs.
 func (s *Service) nextPage(_ context.Context, q query) (page, error) {
+	caller, _ := s.config.Members().Find(q.Caller)
 	// The caller is enrolled before it reads, so that a change either is in its pages or finds it on the roll. What the pages are worth is settled before them too.
 	next := page{
-		Run: s.config.Roll.enrol(q), Filled: s.filled.Load(), CaughtUp: s.caughtUp(), Durable: s.durable(), Obeys: true,
+		Run: s.config.Roll.enrol(q, caller.Roles...), Filled: s.filled.Load(), CaughtUp: s.caughtUp(), Durable: s.durable(), Obeys: true,
 		Collecting: !s.config.NewFleet && time.Since(s.started) < collectTime || len(s.ahead.names()) > 0,
 	}
 	entries, same := s.entries.Answer(replica.Query{From: q.From, Digest: q.Digest, Parts: q.Parts})

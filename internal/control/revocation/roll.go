@@ -23,12 +23,17 @@ type presence struct {
 	Run  int64 `json:"run"`
 	Left bool  `json:"left,omitempty"` // that process has been drained
 	Seen int64 `json:"seen"`           // when a process last called, in seconds since 1970
+	// Roles are that process's. They are empty until a keeper's gossip has listed it.
+	Roles []fleet.Role `json:"roles,omitempty"`
 }
 
 var presenceRules = replica.Rules[presence]{
 	Key: func(p presence) string { return p.Name },
 	Merge: func(a, b presence) presence {
-		return presence{Name: a.Name, Run: max(a.Run, b.Run), Left: a.Left && a.Run >= b.Run || b.Left && b.Run >= a.Run, Seen: max(a.Seen, b.Seen)}
+		if cmp.Or(cmp.Compare(a.Run, b.Run), slices.Compare(a.Roles, b.Roles)) < 0 {
+			a, b = b, a
+		}
+		return presence{Name: a.Name, Run: a.Run, Left: a.Left || b.Left && b.Run == a.Run, Seen: max(a.Seen, b.Seen), Roles: a.Roles}
 	},
 	Expires: func(p presence) time.Time { return time.Unix(p.Seen, 0).Add(rollMemory) },
 }
@@ -57,10 +62,10 @@ func OpenRoll(path, formerPath string) (Roll, error) {
 }
 
 // enrol notes a caller, and returns the least Run with which it counts as running.
-func (r Roll) enrol(q query) int64 {
+func (r Roll) enrol(q query, roles ...fleet.Role) int64 {
 	now, name := time.Now(), fleet.GivenName(q.Caller)
 	old, known := r.Get(name)
-	r.Merge(presence{Name: name, Run: q.Run, Left: q.Drained, Seen: now.Truncate(rollPrecision).Unix()})
+	r.Merge(presence{Name: name, Run: q.Run, Left: q.Drained, Seen: now.Truncate(rollPrecision).Unix(), Roles: roles})
 	if r.Durable() && !q.Drained && (!known || old.Left) {
 		saved := make(chan struct{})
 		go func() {

@@ -56,6 +56,7 @@ type Service struct {
 	tried    atomic.Pointer[attempt]
 	latest   atomic.Pointer[map[string]page] // of its last reading of the keepers
 	inUse    atomic.Bool
+	rollRead atomic.Bool                // it has read the rolls of a majority of the voters
 	unusedIn atomic.Pointer[fleet.View] // the latest in which no member has a state directory
 	ahead    callers                    // those that hold records which this node lacks, until they have been read
 }

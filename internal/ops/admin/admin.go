@@ -5,9 +5,12 @@ package admin
 import (
 	"context"
 	"errors"
+	"slices"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/revocation"
 	"spillway.example/spillway/internal/control/rpc"
@@ -99,11 +102,37 @@ func (s *Service) DrainNode(ctx context.Context, name string) (status.Node, erro
 }
 
 func (s *Service) forward(ctx context.Context, method rpc.Method[struct{}, status.Node], node string) (status.Node, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.Timeout(node))
+	within, cancel := context.WithTimeout(ctx, s.Timeout(node))
 	defer cancel()
-	report, err := method.Call(ctx, s.Calls, node, struct{}{})
-	if errors.Is(err, rpc.ErrUnknownNode) {
-		return report, signal.Refuse(signal.NotFound, "no node is named %.70q", node)
+	report, err := method.Call(within, s.Calls, node, struct{}{})
+	if !errors.Is(err, rpc.ErrUnknownNode) {
+		return report, err
 	}
-	return report, err
+	strangers := s.Strangers(ctx)
+	if slices.Contains(s.Running(), node) || slices.ContainsFunc(strangers.Enrolled, func(m fleet.Member) bool { return m.Name == node }) {
+		return report, signal.Refuse(signal.Unavailable, "the fleet has a node named %.70q, but this one has not met it", node)
+	}
+	return report, Unless(peers.Union(strangers.Witnesses), signal.Refuse(signal.NotFound, "no node is named %.70q", node))
+}
+
+// Unreached names the nodes with one of some roles whose reports a view lacks, as peers.Peers.Gather does.
+func (s *Service) Unreached(ctx context.Context, view status.Fleet, roles ...fleet.Role) []string {
+	return s.Gather(ctx, func(nodes []string) (silent []string) {
+		for _, role := range roles {
+			silent = append(silent, view.Unreached(string(role))...)
+		}
+		asked := map[string]bool{}
+		for _, node := range view.Nodes {
+			asked[node.Name] = true
+		}
+		return append(silent, peers.Silent(nodes, asked)...)
+	}, roles...)
+}
+
+// Unless returns a refusal that says that something does not exist, unless some nodes that may have it are unreached.
+func Unless(unreached []string, refusal error) error {
+	if len(unreached) == 0 {
+		return refusal
+	}
+	return signal.Refuse(signal.Unavailable, "as far as this node knows, %s; but these have not answered: %.200s", signal.AsRefusal(refusal).Detail, strings.Join(unreached, ", "))
 }

@@ -39,10 +39,9 @@ func (c *Collector) serveHistory() {
 
 // History returns the latest sessions of a holder, whether or not they have ended.
 func (c *Collector) History(ctx context.Context, query SessionQuery) status.History {
-	nodes := c.others.Running("")
-	replies := peers.Call(ctx, c.others, nodes, staysCall, query)
+	replies, unreached := peers.GatherCall(ctx, c.others, staysCall, query)
 	stories := audience.Tell(slices.Concat(slices.Collect(maps.Values(replies))...))
-	return status.History{Sessions: stories[:min(len(stories), query.Limit)], Unreached: peers.Silent(nodes, replies)}
+	return status.History{Sessions: stories[:min(len(stories), query.Limit)], Unreached: unreached}
 }
 
 // handOverStays leaves the troubled ones with the first of some nodes that takes them, since an edge is often stopped as soon as its event is over.
@@ -56,9 +55,8 @@ func (c *Collector) handOverStays(ctx context.Context, heirs []string) {
 
 // Quality returns how a broadcast's viewers have fared at the nodes that are running, by zone and kind of device.
 func (c *Collector) Quality(ctx context.Context, broadcast string) status.Quality {
-	nodes := c.others.Running("")
-	replies := peers.Call(ctx, c.others, nodes, groupsCall, broadcast)
-	quality := status.Quality{Groups: []audience.Group{}, Unreached: peers.Silent(nodes, replies)}
+	replies, unreached := peers.GatherCall(ctx, c.others, groupsCall, broadcast)
+	quality := status.Quality{Groups: []audience.Group{}, Unreached: unreached}
 	order := func(a, b audience.Group) int {
 		return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Device, b.Device))
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,7 +62,8 @@ var releasedPaths = []string{
 // underAPI turns a request at one of the releasedPaths into the API's. Those ignored the keys that they did not know.
 func underAPI(r *http.Request) *http.Request {
 	r = r.Clone(r.Context())
-	query, known := r.URL.Query(), []string{}
+	query, malformed := url.ParseQuery(r.URL.RawQuery)
+	var known []string
 	switch r.URL.Path {
 	case "/sessions":
 		known = []string{"holder", "broadcast"}
@@ -71,7 +73,9 @@ func underAPI(r *http.Request) *http.Request {
 		}
 	}
 	maps.DeleteFunc(query, func(key string, _ []string) bool { return !slices.Contains(known, key) })
-	r.URL.Path, r.URL.RawPath, r.URL.RawQuery = status.API+r.URL.Path, "", query.Encode()
+	if r.URL.Path, r.URL.RawPath = status.API+r.URL.Path, ""; malformed == nil || len(known) == 0 { // otherwise the API refuses it
+		r.URL.RawQuery = query.Encode()
+	}
 	return r
 }
 

@@ -25,8 +25,6 @@ const (
 
 	// inspectWithin is how long an edge waits for its shards to describe their viewers.
 	inspectWithin = 500 * time.Millisecond
-	// unpagedLimit is what an edge of release 0.7.1 is asked for. It knows no places, and describes its oldest sessions.
-	unpagedLimit = 20_000
 	// betweenEdges is longer than a session that is being handed over is at neither edge.
 	betweenEdges = 500 * time.Millisecond
 )
@@ -46,38 +44,31 @@ func (q SessionQuery) matches(session audience.Identity) bool {
 // foundSessions is one edge's part of a page.
 type foundSessions struct {
 	status.Sessions
-	Paged bool // the edge has heeded the query's After
-	More  bool // it has others after these
+	Paged bool           // always true. Without it, release 0.8.0 would take the reply for all of the edge's oldest sessions
+	More  bool           // it has others after these
+	Ended map[string]int `codec:",omitempty"` // as in audience.Found
 }
 
-func (c *Collector) findSessions(ctx context.Context, query SessionQuery) (found foundSessions, _ error) {
+func (c *Collector) findSessions(ctx context.Context, query SessionQuery) (foundSessions, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectWithin)
 	defer cancel()
-	found.Sessions.Sessions, found.Total, found.More = c.register.Find(ctx, query.After, query.Limit, query.matches)
-	found.Paged = true
-	return found, nil
-}
-
-// askEdge returns an edge's first sessions after a place, in order. It reports false unless those are known to be all up to the last.
-func (c *Collector) askEdge(ctx context.Context, edge string, query SessionQuery) (found foundSessions, whole bool) {
-	found, whole = peers.Call(ctx, c.others, []string{edge}, sessionsCall, query)[edge]
-	if !whole || found.Paged {
-		return found, whole
-	}
-	if query.Limit = unpagedLimit; len(found.Sessions.Sessions) < found.Total {
-		found, whole = peers.Call(ctx, c.others, []string{edge}, sessionsCall, query)[edge]
-	}
-	all := found.Sessions.Sessions
-	slices.SortFunc(all, byPlace)
-	found.Sessions.Sessions = slices.DeleteFunc(all, func(s audience.Session) bool { return s.Place().Compare(query.After) <= 0 })
-	return found, whole && len(all) == found.Total
+	found := c.register.Find(ctx, query.After, query.Limit, query.matches)
+	return foundSessions{Sessions: status.Sessions{Sessions: found.Sessions, Page: status.Page{Total: found.Total}}, Paged: true, More: found.More, Ended: found.Ended}, nil
 }
 
 func byPlace(a, b audience.Session) int { return a.Place().Compare(b.Place()) }
 
 // Sessions returns a page of the live sessions at all edges, the oldest first, and whether others follow.
 func (c *Collector) Sessions(ctx context.Context, query SessionQuery) (page status.Sessions, more bool) {
-	return mergeSessions(c.others.Running(fleet.Edge), query, func(edge string, query SessionQuery) (foundSessions, bool) { return c.askEdge(ctx, edge, query) })
+	unreached := c.others.Gather(ctx, func(edges []string) []string {
+		page, more = mergeSessions(edges, query, func(edge string, query SessionQuery) (found foundSessions, answered bool) {
+			found, answered = peers.Call(ctx, c.others, []string{edge}, sessionsCall, query)[edge]
+			return found, answered
+		})
+		return page.Unreached
+	}, fleet.Edge)
+	page.Unreached = unreached
+	return page, more
 }
 
 // mergeSessions asks each edge for a little over its share of a page, and then asks those for more that may have any before the page's end.
@@ -86,6 +77,7 @@ func mergeSessions(edges []string, query SessionQuery, ask func(string, SessionQ
 	const spare = 8
 	page = status.Sessions{Sessions: []audience.Session{}, Page: status.Page{Unreached: []string{}}}
 	readTo, totals := map[string]audience.Place{}, map[string]int{} // the first has the edges with more
+	ended := map[string]int{}
 	for _, edge := range edges {
 		readTo[edge] = query.After
 	}
@@ -104,6 +96,9 @@ func mergeSessions(edges []string, query SessionQuery, ask func(string, SessionQ
 		for i, edge := range edges {
 			found := replies[i].Sessions.Sessions
 			page.Sessions, totals[edge] = append(page.Sessions, found...), max(totals[edge], replies[i].Total)
+			for id, migrations := range replies[i].Ended {
+				ended[id] = max(ended[id], migrations)
+			}
 			if delete(readTo, edge); !whole[i] {
 				page.Unreached = append(page.Unreached, edge)
 			} else if replies[i].More {
@@ -113,6 +108,7 @@ func mergeSessions(edges []string, query SessionQuery, ask func(string, SessionQ
 		// A session that is migrating may be at two edges. The later one has counted the migration.
 		slices.SortFunc(page.Sessions, func(a, b audience.Session) int { return 2*byPlace(a, b) + min(max(b.Migrations-a.Migrations, -1), 1) })
 		page.Sessions = slices.CompactFunc(page.Sessions, func(a, b audience.Session) bool { return a.ID == b.ID })
+		page.Sessions = slices.DeleteFunc(page.Sessions, func(s audience.Session) bool { return s.Migrations < ended[s.ID] })
 		edges = slices.DeleteFunc(slices.Sorted(maps.Keys(readTo)), func(edge string) bool {
 			return len(page.Sessions) >= query.Limit && readTo[edge].Compare(page.Sessions[query.Limit-1].Place()) >= 0
 		})
@@ -122,6 +118,9 @@ func mergeSessions(edges []string, query SessionQuery, ask func(string, SessionQ
 	}
 	slices.Sort(page.Unreached)
 	more, page.Sessions = len(readTo) > 0 || len(page.Sessions) > query.Limit, page.Sessions[:min(len(page.Sessions), query.Limit)]
+	if !more && query.After == (audience.Place{}) { // the edges' totals may have a migrating session twice, or not at all
+		page.Total = len(page.Sessions)
+	}
 	return page, more
 }
 
@@ -159,9 +158,9 @@ func (s *Service) EndSession(ctx context.Context, publicID string) error {
 	var silent []string
 	for _, pause := range []time.Duration{0, betweenEdges} {
 		time.Sleep(pause)
-		edges := s.Running(fleet.Edge)
-		whose := peers.Call(ctx, s.Peers, edges, whoseCall, publicID)
-		silent, edges = peers.Silent(edges, whose), slices.Sorted(maps.Keys(whose))
+		var whose map[string]expulsion
+		whose, silent = peers.GatherCall(ctx, s.Peers, whoseCall, publicID, fleet.Edge)
+		edges := slices.Sorted(maps.Keys(whose))
 		holder := slices.IndexFunc(edges, func(edge string) bool { return whose[edge].Session != "" })
 		if holder < 0 {
 			continue
@@ -180,7 +179,7 @@ func (s *Service) EndSession(ctx context.Context, publicID string) error {
 		silent = append(silent, unconfirmed...)
 	}
 	if slices.Sort(silent); len(silent) > 0 {
-		return signal.Refuse(signal.Unavailable, "the session may go on at an edge that has not answered, or that is of release 0.7.1: %.200s", strings.Join(silent, ", "))
+		return signal.Refuse(signal.Unavailable, "the session may go on, since these nodes have not answered: %.200s", strings.Join(silent, ", "))
 	}
 	return signal.Refuse(signal.NoSession, "no edge has that session")
 }

@@ -61,6 +61,9 @@ func (s *Service) Choose(ctx context.Context, stream media.StreamID, priority *i
 	needed := answering(view, "origin")
 	if choice.Priority = priority; priority != nil {
 		if err := view.CheckChoice(stream, *priority); err != nil {
+			if signal.AsRefusal(err).Reason == signal.NotLive {
+				err = Unless(s.Unreached(ctx, view, fleet.Origin), err)
+			}
 			return choice, err
 		}
 		order.Priority = *priority

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/status"
@@ -49,18 +50,22 @@ func (c *Collector) KeepUsage(ctx context.Context) {
 	}
 }
 
-// Usage returns every broadcast's, by name. It is on this node's disk and the keepers' first, so a later reading is lower only if it reaches none of those.
+// Usage returns every broadcast's, by name. It is first saved here, at the keepers and at the voters. So of two readings that name no node, the later is no lower.
 func (c *Collector) Usage(ctx context.Context) (all []status.Usage, unreached []string, err error) {
-	alive := c.others.Members().Alive
-	asked := slices.Concat(c.others.Running(fleet.Origin), keepers(alive, leastKeepers, 0), keepers(alive, leastKeepers, collectingOrigins))
-	slices.Sort(asked)
-	asked = slices.Compact(asked)
-	unreached = c.usage.PullAll(ctx, asked)
-	if len(asked) <= 1 && c.UsageDamaged != nil && c.UsageDamaged() { // no other node has what this one has lost
-		unreached = append(unreached, c.others.Name)
-	}
-	all = usage.Sum(c.usage.All())
-	c.usage.Offer(ctx, slices.DeleteFunc(asked, func(node string) bool { return node == c.others.Name || slices.Contains(unreached, node) }))
+	unreached = c.others.Gather(ctx, func(origins []string) (silent []string) {
+		alive := c.others.Members().Alive
+		asked := peers.Union(origins, keepers(alive, leastKeepers, 0), keepers(alive, leastKeepers, collectingOrigins), c.others.LiveVoters())
+		silent = c.usage.PullAll(ctx, asked)
+		if len(asked) <= 1 && c.UsageDamaged != nil && c.UsageDamaged() { // no other node has what this one has lost
+			silent = append(silent, c.others.Name)
+		}
+		if all = usage.Sum(c.usage.All()); len(all) == 0 {
+			return silent
+		}
+		heard := slices.DeleteFunc(asked, func(node string) bool { return node == c.others.Name || slices.Contains(silent, node) })
+		kept := c.usage.Offer(ctx, heard)
+		return append(silent, slices.DeleteFunc(heard, func(node string) bool { return kept[node] })...)
+	}, fleet.Origin)
 	if err := c.usage.Save(); err != nil {
 		return nil, nil, signal.Refuse(signal.Unavailable, "this node cannot write the usage to its disk, so ask another: %v", err)
 	}

@@ -6,8 +6,11 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"maps"
 	"net/http"
+	"net/url"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -82,10 +85,30 @@ func (a *api) serve(w http.ResponseWriter, r *http.Request) {
 		a.refuseUnknown(w, r)
 		return
 	}
+	if refusal := refuseQuery(r.URL.RawQuery); refusal != nil {
+		refusal.Write(w)
+		return
+	}
 	r = r.Clone(r.Context())
 	r.Header.Set("Content-Type", jsonType)
 	r.Body = io.NopCloser(transform.NewReader(r.Body, unicode.BOMOverride(transform.Nop)))
 	a.mux.ServeHTTP(w, r)
+}
+
+// refuseQuery returns nil unless a part of a query would be passed over. A filter would then match everybody.
+func refuseQuery(query string) *signal.Refusal {
+	parameters, err := url.ParseQuery(query)
+	if err != nil {
+		return signal.Refuse(signal.BadRequest, "the query cannot be decoded: %.100v", err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		if values := parameters[name]; len(values) > 1 {
+			return signal.Refuse(signal.BadRequest, "the query has %.70q more than once", name)
+		} else if values[0] == "" && (name == "holder" || name == "broadcast" && parameters.Get("holder") == "") { // the commands of release 0.8.0 send a holder with an empty broadcast
+			return signal.Refuse(signal.BadRequest, "%s is empty; leave it out to list all", name)
+		}
+	}
+	return nil
 }
 
 // refuseUnknown answers a request that no operation takes.

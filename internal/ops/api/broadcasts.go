@@ -8,7 +8,9 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/signal"
+	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/status"
 )
@@ -60,12 +62,12 @@ func (a *api) addBroadcasts() {
 	}, a.listUsage)
 }
 
-func (a *api) listBroadcasts(_ context.Context, in *Paging) (list broadcastList, _ error) {
+func (a *api) listBroadcasts(ctx context.Context, in *Paging) (list broadcastList, _ error) {
 	view := a.fleet.Fleet(false)
 	if view.CountedBy == "" {
 		return list, signal.Refuse(signal.Unavailable, "origins count the audience, and none has answered with a count")
 	}
-	list.Broadcasts, list.Page = pageOf(view.AllBroadcasts(), func(b status.Broadcast) string { return b.Name }, *in, view.Unreached("origin", "edge"))
+	list.Broadcasts, list.Page = pageOf(view.AllBroadcasts(), func(b status.Broadcast) string { return b.Name }, *in, a.fleet.Unreached(ctx, view, fleet.Origin, fleet.Edge))
 	return list, nil
 }
 
@@ -75,26 +77,27 @@ func (a *api) getBroadcast(ctx context.Context, in *InBroadcast) (audience.Broad
 	if err != nil || len(found) > 0 {
 		return append(found, audience.Broadcast{})[0], err
 	}
-	if len(a.fleet.Fleet(false).Streams(name)) > 0 {
+	view := a.fleet.Fleet(false)
+	if len(view.Streams(name)) > 0 {
 		return audience.Figures{Broadcast: name}.Describe(), nil
 	}
-	return audience.Broadcast{}, signal.Refuse(signal.NotFound, "nobody sends %q, or has lately tried to watch it", name)
+	return audience.Broadcast{}, admin.Unless(a.fleet.Unreached(ctx, view, fleet.Origin), signal.Refuse(signal.NotFound, "nobody sends %q, or has lately tried to watch it", name))
 }
 
-func (a *api) listStreams(_ context.Context, in *listQuery) (list streamList, _ error) {
+func (a *api) listStreams(ctx context.Context, in *listQuery) (list streamList, _ error) {
 	view := a.fleet.Fleet(false)
 	key := func(s status.Stream) string { return s.Broadcast + "/" + s.Name }
-	list.Streams, list.Page = pageOf(view.Streams(string(in.Broadcast)), key, in.Paging, view.Unreached("origin"))
+	list.Streams, list.Page = pageOf(view.Streams(string(in.Broadcast)), key, in.Paging, a.fleet.Unreached(ctx, view, fleet.Origin))
 	return list, nil
 }
 
-func (a *api) listSenders(_ context.Context, in *listQuery) (list senderList, _ error) {
+func (a *api) listSenders(ctx context.Context, in *listQuery) (list senderList, _ error) {
 	view := a.fleet.Fleet(false)
 	senders := slices.DeleteFunc(slices.Clone(view.Senders), func(s status.Sender) bool { return in.Broadcast != "" && s.Broadcast != string(in.Broadcast) })
 	key := func(s status.Sender) string {
 		return strings.Join([]string{s.Broadcast, s.Stream, s.Origin, s.Address}, "/")
 	}
-	list.Senders, list.Page = pageOf(senders, key, in.Paging, view.Unreached("origin"))
+	list.Senders, list.Page = pageOf(senders, key, in.Paging, a.fleet.Unreached(ctx, view, fleet.Origin))
 	return list, nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/ops/status"
 )
 
@@ -41,9 +42,9 @@ func (a *api) addNodes() {
 	add(a, huma.Operation{
 		OperationID: "list-zones", Method: http.MethodGet, Path: "/zones", Summary: "Get each zone's demand, for an autoscaler",
 		Description: "A zone needs `edges` times `demand`, divided by the share that you aim at.",
-	}, func(context.Context, *struct{}) (zoneList, error) {
+	}, func(ctx context.Context, _ *struct{}) (zoneList, error) {
 		view := a.fleet.Fleet(false)
-		return zoneList{view.Zones(), view.Unreached("edge")}, nil
+		return zoneList{view.Zones(), a.fleet.Unreached(ctx, view, fleet.Edge)}, nil
 	})
 	add(a, huma.Operation{
 		OperationID: "get-fleet", Method: http.MethodGet, Path: "/fleet", Summary: "Get every node's report, and their totals",

@@ -4,9 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 )
+
+// listedAfterMigration outlasts the longest call for a list, so the new edge was asked after the session came if the old one no longer has it.
+const listedAfterMigration = 5 * time.Second
 
 // Place is a session's place in a list, the oldest first. A migration does not change it.
 type Place struct {
@@ -49,34 +53,100 @@ func (r *Register) Named(publicID string) (session Identity, found bool) {
 	return session, false
 }
 
-// Find describes the first of the connected sessions that match and come after a place, up to a limit.
-// It returns how many match in all, and whether any of those comes after the last that it describes.
-func (r *Register) Find(ctx context.Context, after Place, limit int, matches func(Identity) bool) (sessions []Session, total int, more bool) {
+// Found is one edge's part of a list of sessions.
+type Found struct {
+	Sessions []Session
+	Total    int  // how many match and are at this edge
+	More     bool // others come after the last of Sessions
+	// Ended has the Migrations of the sessions that came from another edge and have soon ended, by ID. That edge may still list them.
+	Ended map[string]int
+}
+
+// departure is a visit that a migration has lately ended, or that has ended soon after one began it.
+type departure struct {
+	*Visit
+	at mono.Time
+}
+
+// noteDeparture is for a visit that has been seen to end.
+func (r *Register) noteDeparture(now mono.Time, visit *Visit, end End) {
+	if end == Migrated || visit.arrival != "" && time.Since(visit.arrivedAt) < listedAfterMigration {
+		r.departures = append(r.departures, departure{visit, now})
+	}
+}
+
+func (r *Register) forgetDepartures(now mono.Time) {
+	r.departures = slices.DeleteFunc(r.departures, func(d departure) bool { return now.Sub(d.at) > listedAfterMigration })
+}
+
+// listable returns the visits that have connected or migrated here, and the departures.
+func (r *Register) listable(now mono.Time) []*Visit {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.visits = append(r.visits, r.arrivals.Take()...)
+	visits := slices.DeleteFunc(slices.Clone(r.visits), func(visit *Visit) bool {
+		return visit.counts == nil && visit.arrival == "" && !visit.viewer.Observe(now).Connected
+	})
+	r.forgetDepartures(now)
+	for _, d := range r.departures {
+		visits = append(visits, d.Visit)
+	}
+	return visits
+}
+
+// Find describes the first of the sessions that match and come after a place, up to a limit.
+// Edges are not asked at one instant, so it also has those that have just migrated to another.
+func (r *Register) Find(ctx context.Context, after Place, limit int, matches func(Identity) bool) (found Found) {
 	type placed struct {
 		Place
 		visit *Visit
 	}
 	var later []placed
-	for _, visit := range r.present(true) {
+	now := mono.Now()
+	for _, visit := range r.listable(now) {
 		if !matches(visit.whose()) {
 			continue
 		}
-		if total++; visit.place().Compare(after) > 0 {
-			later = append(later, placed{visit.place(), visit})
+		place, final := visit.place(), visit.viewer.Observe(now).Final
+		if final == nil {
+			found.Total++
+		}
+		switch {
+		case place.Compare(after) <= 0:
+		case final == nil || final.End == Migrated:
+			later = append(later, placed{place, visit})
+		case visit.arrival != "":
+			if found.Ended == nil {
+				found.Ended = map[string]int{}
+			}
+			found.Ended[place.ID] = visit.migrations()
 		}
 	}
-	slices.SortFunc(later, func(a, b placed) int { return a.Compare(b.Place) })
-	var visits []*Visit
-	for _, next := range later {
-		if next.visit.viewer.Observe(mono.Now()).Final != nil { // no shard would answer for it
-			total--
-		} else if more = len(visits) == limit; more {
-			break
-		} else {
-			visits = append(visits, next.visit)
+	// A session that has left and come back is described by its latest visit.
+	slices.SortFunc(later, func(a, b placed) int {
+		if a.Place == b.Place {
+			return cmp.Compare(b.visit.migrations(), a.visit.migrations())
+		}
+		return a.Compare(b.Place)
+	})
+	later = slices.CompactFunc(later, func(a, b placed) bool { return a.Place == b.Place })
+	visits := make([]*Visit, min(len(later), limit))
+	for i := range visits {
+		visits[i] = later[i].visit
+	}
+	found.Sessions, found.More = r.inspect(ctx, visits), len(later) > limit
+	for i := range found.Sessions {
+		if session := &found.Sessions[i]; session.End == Migrated {
+			session.End, session.Ended = "", time.Time{}
 		}
 	}
-	return r.inspect(ctx, visits), total, more
+	return found
+}
+
+func (v *Visit) migrations() int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.history.Migrations
 }
 
 // inspect describes some visits, in their order. One whose shard has not answered when the context ends lacks its streams and its link.

@@ -43,6 +43,7 @@ type Register struct {
 
 	mu         sync.Mutex
 	visits     []*Visit
+	departures []departure
 	inherited  ordinals
 	past       pastStays
 	observedAt mono.Time
@@ -104,6 +105,7 @@ func (r *Register) observe(now mono.Time) {
 		}
 	}
 	r.entriesMu.Unlock()
+	r.forgetDepartures(now)
 	r.visits = slices.DeleteFunc(append(r.visits, r.arrivals.Take()...), func(visit *Visit) bool {
 		seen := visit.viewer.Observe(now)
 		if visit.counts == nil && (seen.Connected || seen.Final != nil) { // even a session that cannot go on here brings its number
@@ -120,6 +122,7 @@ func (r *Register) observe(now mono.Time) {
 		}
 		if seen.Final != nil {
 			r.end(visit, *seen.Final)
+			r.noteDeparture(now, visit, seen.Final.End)
 		}
 		if seen.Final != nil && !visit.counted {
 			visit.returnNumber()

@@ -101,11 +101,7 @@ func (b *Book) offer(ctx context.Context, nodes []string) (kept map[string]bool)
 }
 
 // keepers names the nodes that may have to obey.
-func (b *Book) keepers() []string {
-	names := slices.Concat(b.peers.Running(fleet.Origin), b.peers.Running(fleet.Packager))
-	slices.Sort(names)
-	return slices.Compact(names)
-}
+func (b *Book) keepers() []string { return b.peers.Running(fleet.Origin, fleet.Packager) }
 
 // Run offers the node's orders to the others, until the context ends.
 func (b *Book) Run(ctx context.Context) {
@@ -156,14 +152,14 @@ func (b *Book) HandOver(ctx context.Context) error {
 
 // Read returns the order about a subject, which is a withdrawn one if there is none, and the nodes that may know of a later one.
 func (b *Book) Read(ctx context.Context, subject Subject) (order Order, unreached []string) {
-	unreached = b.set.PullAll(ctx, b.keepers())
+	unreached = b.peers.Gather(ctx, func(keepers []string) []string { return b.set.PullAll(ctx, peers.Union(keepers, b.peers.LiveVoters())) }, fleet.Origin, fleet.Packager)
 	order, found := b.set.Get(subject.key())
 	order.Withdrawn = order.Withdrawn || !found
 	return order, unreached
 }
 
 // Give returns once an order is in force and saved at all of some nodes. It changes nothing if one of those is silent from the start.
-// It returns the other origins and packagers that do not have the order yet.
+// It returns the other nodes that should have the order, and do not yet.
 func (b *Book) Give(ctx context.Context, order Order, needed []string) (unreached []string, err error) {
 	among := func(silent []string) string {
 		return strings.Join(slices.DeleteFunc(slices.Clone(needed), func(node string) bool { return !slices.Contains(silent, node) }), ", ")
@@ -175,10 +171,10 @@ func (b *Book) Give(ctx context.Context, order Order, needed []string) (unreache
 	if err := b.stamp(ctx, order); err != nil {
 		return nil, err
 	}
-	heard := slices.DeleteFunc(b.keepers(), func(node string) bool { return slices.Contains(unreached, node) })
+	heard := slices.DeleteFunc(peers.Union(b.keepers(), b.peers.LiveVoters()), func(node string) bool { return slices.Contains(unreached, node) })
 	kept := b.offer(ctx, heard)
-	unreached = slices.DeleteFunc(b.keepers(), func(node string) bool { return kept[node] })
-	if silent := among(unreached); silent != "" || len(unreached) == len(b.keepers()) {
+	unreached = slices.DeleteFunc(peers.Union(unreached, heard, b.keepers()), func(node string) bool { return kept[node] })
+	if among(unreached) != "" || !slices.ContainsFunc(b.keepers(), func(node string) bool { return kept[node] }) {
 		return nil, signal.Refuse(signal.Unavailable, "the order may be in force, but these nodes have not saved it, so send it again: %.200s", strings.Join(unreached, ", "))
 	}
 	return unreached, nil

@@ -54,8 +54,15 @@ type Sessions struct {
 
 // Sessions returns the first page of the live sessions. An empty holder or broadcast matches all.
 func (c Client) Sessions(ctx context.Context, holder, broadcast string) (found Sessions, err error) {
-	err = c.do(ctx, http.MethodGet, "/sessions?"+url.Values{"holder": {holder}, "broadcast": {broadcast}}.Encode(), &found)
+	err = c.do(ctx, http.MethodGet, "/sessions?"+filters(holder, broadcast), &found)
 	return found, err
+}
+
+// filters leaves out an empty one, which the API would refuse.
+func filters(holder, broadcast string) string {
+	query := url.Values{"holder": {holder}, "broadcast": {broadcast}}
+	maps.DeleteFunc(query, func(_ string, values []string) bool { return values[0] == "" })
+	return query.Encode()
 }
 
 // Broadcast returns one broadcast's figures, with its trend.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -28,7 +27,7 @@ type Quality struct {
 
 // History returns a holder's. An empty broadcast matches all.
 func (c Client) History(ctx context.Context, holder, broadcast string) (history History, err error) {
-	err = c.do(ctx, http.MethodGet, "/history?"+url.Values{"holder": {holder}, "broadcast": {broadcast}}.Encode(), &history)
+	err = c.do(ctx, http.MethodGet, "/history?"+filters(holder, broadcast), &history)
 	return history, err
 }
 
