@@ -121,6 +121,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A node that has not met the fleet calls its answers whole](answers-call-themselves-whole.md)
+- [Lists of sessions lack those that are migrating](lists-lack-migrating-sessions.md)
+- [A filter that is empty or undecodable lists everybody](a-bad-filter-lists-everybody.md)
 - [A storm of keyframe requests freezes whole edges](a-keyframe-request-counts-as-a-freeze.md)
 - [A loss that all viewers share lowers hundreds of them for 20 s](a-shared-loss-lowers-groups.md)
 - [Busy edges are emptied onto other busy edges](busy-edges-empty-onto-each-other.md)

@@ -9,6 +9,8 @@ Every such answer named the missing nodes in `unreached`, and the figures were w
 
 **Fix.** A reading was only on the disk of the node that gave it. That node now has the keepers that answer copy and save it first. A later reading is therefore as high if it reaches any of them.
 
+A node that had not met the fleet also gave such readings without naming anybody, which is [fixed](answers-call-themselves-whole.md).
+
 **What is left.** A reading that reaches none of them can be lower: on the other side of a split, or while they are all down. Only a refusal could prevent that. To answer 503 while a keeper is unreached would leave a fleet with a dead origin without any reading, and two keepers have no majority.
 
 **Tests.** `TestUsageThatHasBeenReadOutlastsTheNodeThatGaveIt` in `internal/node`. `TestUsageDoesNotFallAcrossASplit` is expected to fail.

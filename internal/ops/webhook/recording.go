@@ -58,6 +58,9 @@ func Announce(ctx context.Context, p peers.Peers, event Ready) error {
 			failure = err
 		}
 	}
+	if failure == nil && len(p.Strangers(ctx).Witnesses) > 0 {
+		return errors.New("this node has not met the fleet, in which an origin may have a receiver")
+	}
 	return failure
 }
 
