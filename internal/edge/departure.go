@@ -122,7 +122,7 @@ func (v *viewer) hasLeftByChoice(now mono.Time) bool {
 	case v.conn.CheckAnswered() > due:
 		d.stage, d.optional, d.anew, d.hadRoom, d.soundUntil = staying, false, false, false, 0
 		d.stranded.Store(true)
-		v.edge.standing.stranded.Store(true)
+		v.edge.standing.budget.NoteStranded()
 		v.sender.PlayOn()
 	case now.Sub(due) > answerWithin: // its goodbye was lost
 		return true

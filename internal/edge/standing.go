@@ -33,7 +33,6 @@ type standing struct {
 	drain    atomic.Pointer[balance.Drain] // nil until a drain begins
 	moved    atomic.Int64                  // viewers who have been asked to go home, or to an emptier edge
 	since    atomic.Int64                  // when its standing last changed
-	stranded atomic.Bool                   // an optional move has been called off since the last review
 	departed outlier.Departed
 	budget   balance.Budget
 
@@ -115,9 +114,6 @@ func (e *Edge) reviewStanding(now mono.Time) {
 	if was := s.report.Swap(&report); was.Standing != report.Standing {
 		s.since.Store(int64(now))
 		e.log.Warn("the edge's standing changed", "standing", report.Standing, "viewers", counts.Watching, "suffering", counts.Suffering)
-	}
-	if s.stranded.Swap(false) {
-		s.budget.NoteStranded(now)
 	}
 	s.budget.Step(now, len(e.control.viewers), peers, report.Standing == signal.Degraded || decided.Evacuate > 0)
 	if report.Standing == signal.Degraded {

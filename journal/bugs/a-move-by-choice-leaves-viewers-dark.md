@@ -14,12 +14,12 @@ Found by: a model tester, with real processes
 | The site had removed the key that signed their token | 33 of 45 were dark for good | Six froze for 1.3 s |
 | One of their two streams had a keyframe every 10 s, and its sender ignored requests | Up to four of 60 froze for 3 to 5.4 s | Nobody froze |
 
-The figures after the fix are of one run each, on a shared machine.
+The figures after the fix are of one run each, on a shared machine, of a build that rested after the first such viewer. The web player has not been tried with a move that is called off.
 
 **Cause.** A move for balance ended like a drain: the edge stopped each picture at a keyframe, and closed the session within seconds whatever had become of the viewer. Nor did it notice that those whom it had sent arrived nowhere.
 
 **Fix.** In a move that the edge could do without, only the viewer ends the session. Each picture goes on to its own keyframe, and the move begins only if every sender answers requests or has one due.
-A viewer who still answers 1.2 s after its last picture gets them all back from the cache, without the drain's cursor. Our clients already took such frames to mean that the drain was off, since a backup can send them. The edge asks that viewer no more, and moves nobody by choice for 30 s.
+A viewer who still answers 1.2 s after its last picture gets them all back from the cache, without the drain's cursor. Our clients already took such frames to mean that the drain was off, since a backup can send them. The edge asks that viewer no more, and after two such viewers in a row it moves nobody by choice for 30 s.
 
 **Not built.** The edge could go on sending until the next edge has begun. But a browser cannot be kept from showing a frame twice, and without a word from the door the edge cannot know where to stop.
 

@@ -16,8 +16,9 @@ const (
 	leastFlight = 333
 	// reopensAfter is how long trouble must have ceased to be widespread. A fleet that has just recovered is still catching up.
 	reopensAfter = 3 * time.Second
-	// strandedRest is how long nobody is moved without need after a viewer has found no other edge. Each try costs some a second of video.
-	strandedRest = 30 * time.Second
+	// Once strandedInARow viewers have found no other edge, the doors may be down, which no load shows. One alone may only be slow.
+	// Each try costs some viewers a second of video, so nobody is then moved without need for strandedRest.
+	strandedInARow, strandedRest = 2, 30 * time.Second
 )
 
 // Budget bounds all the moves that an edge chooses to make: to even out, spill, evacuate, balance or go home, and for a verdict.
@@ -26,7 +27,8 @@ const (
 //
 // The zero Budget allows no move until its first Step.
 type Budget struct {
-	left atomic.Int64
+	left     atomic.Int64
+	stranded atomic.Int64 // movers in a row
 
 	// The rest belongs to the goroutine that calls Step.
 	owed        float64 // the fraction of a move that the last step left over
@@ -43,6 +45,10 @@ func (b *Budget) Step(now mono.Time, viewers int, peers outlier.Survey, flees bo
 	elapsed := min(now.Sub(b.steppedAt), outlier.Stall).Seconds()
 	if b.steppedAt, b.fleeing = now, max(b.fleeing, viewers); !flees {
 		b.fleeing = 0
+	}
+	if b.stranded.Load() >= strandedInARow {
+		b.stranded.Store(0)
+		b.closedUntil = now.Add(strandedRest)
 	}
 	if peers.Widespread() {
 		b.closedUntil = max(b.closedUntil, now.Add(reopensAfter))
@@ -62,8 +68,11 @@ func (b *Budget) Step(now mono.Time, viewers int, peers outlier.Survey, flees bo
 	b.left.Store(min(b.left.Load()+int64(whole), int64(math.Ceil(most))))
 }
 
-// NoteStranded says that a viewer who was sent away has reached no other edge. The doors may be down, which no load shows.
-func (b *Budget) NoteStranded(now mono.Time) { b.closedUntil = now.Add(strandedRest) }
+// NoteStranded says that a viewer who was asked to move has found no other edge in time. Any goroutine may call it.
+func (b *Budget) NoteStranded() { b.stranded.Add(1) }
+
+// NoteArrived says that one has. Any goroutine may call it.
+func (b *Budget) NoteArrived() { b.stranded.Store(0) }
 
 // Take returns how many of some moves may be made, and counts them. Only the goroutine that calls Step may call it.
 func (b *Budget) Take(wanted int) int {

@@ -67,3 +67,15 @@ func TestTheBudgetSavesLittleAndNothingThroughWidespreadTrouble(t *testing.T) {
 		t.Errorf("%d viewers moved in the second after that", moves)
 	}
 }
+
+func TestOnlyMoversWhoAreStrandedInARowCloseTheBudget(t *testing.T) {
+	s := spender{now: mono.Start}
+	s.NoteStranded()
+	s.NoteArrived()
+	if s.NoteStranded(); s.movesIn(time.Second, fleetWith(0, 0), false) == 0 {
+		t.Error("slow movers among others have closed it")
+	}
+	if s.NoteStranded(); s.movesIn(strandedRest, fleetWith(0, 0), false) > 0 || s.movesIn(time.Second, fleetWith(0, 0), false) == 0 {
+		t.Error("two in a row have not closed it for just its rest")
+	}
+}
