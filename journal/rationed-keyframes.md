@@ -2,4 +2,45 @@
 
 **Problem.** A sender is asked once in 2.25 s at most. With 160,000 viewers the senders got 141 requests where the faults needed about 20, so viewers whose edge had died seldom found the request unspent.
 
-**The rule.** Where a layer's last group was no longer than 2.1 s, only a viewer without a picture asks at once. All others share one request in about 10 s. A viewer whose last session still plays asks for none.
+**Who asked.** Joiners on clean links ask for nothing. Viewers who had lost a frame asked, and so did those who fell to a lower layer. From 98 s on, every viewer who was moved for balance did, because its new session had no keyframe yet.
+
+**The rule.** It is in `edge/cache/requests.go`, and holds where a layer's last group was no longer than 2.1 s.
+
+| Viewer | Asks |
+|---|---|
+| It has no picture, or its layer has stopped | At once |
+| Its last session still plays | Not at all, unless the keyframe is overdue |
+| Any other | After four groups of one length, and only from 0.6 s into a group until 0.8 s before its end |
+
+A request that must wait is kept, and made if the keyframe does not come. An edge whose viewers are mostly troubled, or that is not well, spends no ration.
+
+| Choice | Why |
+|---|---|
+| The edge decides, and not the origin's gate | Only the edge knows who asks. Every edge sees the same keyframes, so they agree without a new message |
+| A ration, and not none | In a small audience a lost frame is rare, and is then still answered within 0.9 s |
+| Only in the middle of a group | A request shuts the gate for 2.25 s. From there it leaves no later mover over 1.4 s from a keyframe, if the sender keeps its beat. One that begins its period anew leaves up to 2 s |
+| No ration with rarer keyframes | A viewer who has lost a frame would freeze for the rest of the group |
+
+## What it gained and cost
+
+The machine was shared and busy, and its host can steal time.
+
+`scale/event` with its faults, 1,000 viewers, ten edges and about a tenth of its bitrates, in one run each. The second has the budget for moves too.
+
+| Build | Requests at the senders | Gap when an edge dies, p99 | Clean |
+|---|---|---|---|
+| 0.8.0 | 70 | 1.70 s | 99.8% |
+| With the ration | 13 | 1.11 s | 98.5% |
+
+All freezes after the last failover in that run were at viewers who had migrated twice, to an edge that gets none of their feedback. They wait for the next keyframe after each lost packet, and now get fewer by chance.
+
+900 viewers for 50 s, with keyframes 2 s apart. Three tenths each lose 0.4, 1.2 and 5% of their packets, in bursts. Each row has two seeds.
+
+| Build | Requests at the sender | Time frozen | Viewers who froze for over 1 s |
+|---|---|---|---|
+| Without the ration | 6 and 6 | 2.08 and 2.01% | 38 and 31 |
+| With it | 2 and 1 | 2.19 and 1.96% | 23 and 28 |
+
+So no cost showed on lossy links. Repairs mend nearly all of their losses, and that run had few requests to ration. A viewer who does need a keyframe waits up to 2 s, where it waited a round trip if the gate was open.
+
+**Not done.** Where keyframes are rarer, a move for balance still asks for one, since it could otherwise never be made.

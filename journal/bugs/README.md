@@ -15,7 +15,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [Video that comes after its audio lengthens a takeover between a gateway's sessions](late-video-lengthens-a-twins-takeover.md)
-- [An edge with a poor link is left late](narrowed-edge-is-left-late.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
@@ -25,7 +24,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
-- [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
@@ -36,6 +34,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
+- [An edge with a poor link is left late](narrowed-edge-is-left-late.md)
 - [Late calls freeze healthy edges, again and again](late-calls-freeze-healthy-edges.md)
 - [An edge gives up a healthy session before its viewer has another](a-move-by-choice-leaves-viewers-dark.md)
 - [A zone that is cut off loses its pacts with the others](a-cut-off-zone-loses-its-pacts.md)
@@ -121,6 +120,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
 - [A node that has not met the fleet calls its answers whole](answers-call-themselves-whole.md)
 - [Lists of sessions lack those that are migrating](lists-lack-migrating-sessions.md)
 - [A filter that is empty or undecodable lists everybody](a-bad-filter-lists-everybody.md)

@@ -13,7 +13,7 @@ Six earlier runs showed none. They were made before edges were judged against th
 The move at the moment of connecting was not traced.
 
 **Fix.** A viewer is now moved for balance only while all its pictures flow, and an edge moves nobody for 5 s after a session has migrated to it or its feed has stalled.
-The move at the moment of connecting is probably an overlap that had to start over, because the stream had changed its sender. **The scenario has not been run again,** so this stays open until it has.
+The move at the moment of connecting is probably an overlap that had to start over, because the stream had changed its sender. With 1,500 viewers the scenario has since passed once. Two runs with 3,000 were void for the lab's lag on a shared machine, and had waits of over 5 s. So this stays open until a valid run of that size has passed.
 
 In the same runs, distant newcomers of the edge that was cut off took up to 3.3 s. Their second handshakes fell into the lab's lag, so that proves nothing.
 

@@ -1,8 +1,8 @@
 # A healthy edge with a handful of viewers is found degraded
 
-Ids: none
+Ids: K88
 
-State: open
+State: fixed
 
 Found by: `go test ./internal/sim -run Schedules/lines-added-under-faults -seeds 800`, in one seed
 
@@ -10,6 +10,8 @@ Found by: `go test ./internal/sim -run Schedules/lines-added-under-faults -seeds
 
 **Cause.** It was not traced. The likely one is that `worseThan` in `edge/outlier` asks for no significance while no peer has a troubled viewer. Three of four against none of four is a 7% chance.
 
-**Option, not tried.** Ask for a chance under 2% in that case. That would delay the verdict in a rehearsal with a few viewers.
+**Fix.** A verdict now needs a chance under 3% in that case.
 
-**Test.** None. Any change moves the seed.
+**Cost.** With two edges of four viewers each, all four must suffer. The same seeds of `unwell-edge` and `unwell-lossy` passed before and after.
+
+**Test.** `TestAHandfulOfViewersMakeAVerdictOnlyIfChanceWouldSeldomDealThemSo`. The 800 seeds were not run again, since any change moves the one that failed.
