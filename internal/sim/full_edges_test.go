@@ -17,6 +17,7 @@ func init() {
 	schedules["full-of-added-lines"] = schedule{linesOutgrowALink, 3}
 	schedules["full-beside-hidden-players"] = schedule{fullBesideHiddenPlayers, 2}
 	schedules["full-of-stock-players"] = schedule{narrowsUnderStockPlayers, 3}
+	schedules["full-beside-an-empty-edge"] = schedule{stockPlayersLoseTheirSeats, 3}
 	schedules["full-host-stalls"] = schedule{hostStalls, 4}
 }
 
@@ -132,4 +133,20 @@ func hostStalls(w *world) {
 	time.Sleep(8 * time.Second)
 	w.expect(crowd, 0, "was sent away", func(v *watcher) bool { return len(v.sessions) > 1 || !v.watchesAt(now()) })
 	w.keepPicture(crowd, since(began), longestStall)
+}
+
+// stockPlayersLoseTheirSeats narrows one of two edges for good. Those whom it has shed must reach the other, or get their seats back.
+func stockPlayersLoseTheirSeats(w *world) {
+	const onWire = 125e3
+	l := twoEdges(stream{frameRate: 10, bitrates: [...]int{100_000, 100_000, 100_000}}, 100*time.Millisecond, simnet.Path{})
+	w.start(l)
+	crowd := w.arrive(60, 5*time.Second)
+	for _, v := range crowd {
+		v.stock, v.browser, v.query = true, true, "?edge="+w.edges[0].name
+	}
+	time.Sleep(between(w, 12*time.Second, 12*time.Second+groupLength))
+	w.edges[0].machine.SetPath(simnet.Path{Bitrate: float64(len(crowd)) * onWire * between(w, 0.5, 0.7), Queue: 100 * time.Millisecond})
+	time.Sleep(17 * time.Second)
+	w.expect(crowd, 0, "stays dark beside an edge with room", func(v *watcher) bool { return len(v.framesIn(since(now()-resumeWithin))) == 0 })
+	w.viewers = nil // as above
 }

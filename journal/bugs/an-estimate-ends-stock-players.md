@@ -15,6 +15,6 @@ Its audio stops too. With thin lowest layers audio is a third of what a session 
 
 **Cost.** A stock player that would have asked again at its session's end now waits for this edge or its backups, and hears no reason.
 
-**Test.** The schedule `full-of-stock-players`.
+**Tests.** The schedules `full-of-stock-players` and `full-beside-an-empty-edge`. A first form of the second also killed the narrowed edge. In one seed of 200 that edge had lost its pact in the overflow, so no session migrated. That is not part of this bug, and was not fixed.
 
 In one seed of 200 the narrowed path overflowed twice at one rate, and so passed for a token bucket, whose rate is held for 40 s. A path that sustained 1.5 times that rate a few groups earlier is now taken to have narrowed. All 200 then passed, and 4 of 4 fail without the fix.

@@ -30,8 +30,10 @@ The ledger now also knows what is left of a limit that was learnt.
 | Book three times the lowest layer of a line that is shown again, from the newcomers' room | Raised layers took that room first, and one of 27 players waited 2.6 s. Catching up yields to a full path anyway |
 | Always begin on the lowest layer | Not built. Steps belong to the session, so adding a camera would lower the main picture on an idle edge |
 
+At first a line with its room waited for the ledger without a bound. In 2 seeds of 200 an edge stayed slightly overbooked, and a player that had its seat back stayed dark. It now waits about 1.5 s at most.
+
 **Cost.** On a full edge, a viewer who adds or shows a line can have its other lines lowered until the controller finds room.
 
 **What is not covered.** A line whose stream comes later, and does not fit then, is held without a reason until the next `PATCH`. A backup opens a session's held lines without asking. Audio that is unmuted counts at once, but is not held.
 
-**Tests.** The schedules `full-of-added-lines`, `full-of-shown-players` and `full-of-raised-layers`.
+**Tests.** The schedules `full-of-added-lines`, `full-of-shown-players` and `full-of-raised-layers`, and `hold_test.go` in `edge/sender`.

@@ -33,3 +33,6 @@ A policer gives no warning before its first overflow. Layers therefore rise by h
 **Tests.** The schedule `token-bucket`. `a-shaped-path-overflows-again` is expected to fail.
 
 [The bound on a path's queue](deep-queue-keeps-collapsing.md) does not help, since the seats are given while the bucket still hides the queue. `long-token-bucket` failed 8 seeds of 8 with and without it. There was no time for seats that can be taken back.
+
+**With stock players paused.** In one run each on a shared machine, a crowd of 1.5 times a policed link of 43 Mbit/s froze nobody and sent nobody away. One of 1.9 times a link of 71 Mbit/s, which came within 8 s, still froze 135 of 188 viewers for over 1 s.
+Eighteen of our clients were sent away, and nine stock players had gaps of 3 to 10 s. All stock players played at the end.

@@ -20,10 +20,15 @@ const (
 // swapSlack is how much more a line may take than those that were dropped for it, since rates waver.
 const swapSlack = 1.1
 
+// longestTurn is for how many plans a line that has its room waits for the ledger, which is about 1.5 s.
+// An edge can stay overbooked for good. If the line is then too much, it is the newest viewers who lose their seats.
+const longestTurn = 10
+
 // holds is what a session keeps for its held lines.
 type holds struct {
 	withheld bool          // see Withhold
 	freed    overload.Rate // by the lines that were dropped for them
+	waited   int           // plans, for the ledger
 	refusal  error         // why one has no room, or nil
 }
 
@@ -103,6 +108,7 @@ func (tx *Sender) mayOpen(s *stream) bool {
 // openHeld opens the held lines for which the edge has room now, and reports whether that has changed the viewer's demand.
 func (tx *Sender) openHeld() (changed bool) {
 	var refusal error
+	waits := false
 	for i := 0; i < len(tx.streams) && !tx.holds.withheld; i++ {
 		s := &tx.streams[i]
 		if s.hold == unheld {
@@ -120,14 +126,16 @@ func (tx *Sender) openHeld() (changed bool) {
 			}
 			s.hold, changed = awaitsTurn, true
 		}
-		if tx.bookStart(s, lowest) {
+		if !tx.bookStart(s, lowest) {
+			waits = true
+		} else {
 			s.hold, changed = unheld, true
 			s.suspend(s.hidden, s.dropped)
 			tx.progress.started = tx.progress.started && s.started()
 		}
 	}
-	if refusal != nil || tx.holds.refusal != nil {
-		tx.holds.refusal = refusal
+	if tx.holds.refusal, tx.holds.waited = refusal, tx.holds.waited+1; !waits {
+		tx.holds.waited = 0
 	}
 	return changed
 }
@@ -151,7 +159,7 @@ func (tx *Sender) bookStart(s *stream, lowest overload.Rate) bool {
 	if higher && tx.shared.BookExtra(due.Times(overload.CatchUpTimes)) {
 		return true
 	}
-	booked := tx.shared.BookStart(lowest) // it catches up only while the path has time to spare
+	booked := tx.shared.BookStart(lowest) || tx.holds.waited >= longestTurn // it catches up only while the path has time to spare
 	if booked && higher {
 		tx.Lower(overload.Bottom)
 	}
