@@ -19,8 +19,8 @@ for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
     await fired('kick-off');
     // The frame that carries this is still in the browser's buffer as the page leaves.
     await call('postAndLeave', cluster.publishToken, 'game', 'corner', ['cam1']);
+    await cluster.post('game', 'goal'); // at once, since a return to a keyframe between the two would rightly show both
     await moving(call, ['cam1'], 30);
-    await cluster.post('game', 'goal');
     const before = await call('messages');
     await call('setStreams', ['game']);
     await fired('goal');
