@@ -14,3 +14,5 @@
 At 2 of 200 seeds, a packager among many streams never learned of a live one whose recording had been stopped in its absence, and restarted before that ended. It now subscribes to such a stream for its first seconds.
 
 **What the rule allows.** A recording may begin 3 s after its order, and a stream without audio a group later still. Orders are dated by the clock of the node that took them, so one that is over 3 s behind the packager's gives a false hole at a start. A period that lies wholly within a sender's own pause can be listed too. A new directory is excused from all time before its first start, since nothing tells it from a new packager's. A bucket does tell, for the last hour.
+
+**Exports that lacked a second with no hole.** Two campaigns had shown 0.9 s and 1.9 s. One of them, seed 80004, showed nothing when it was run again after these fixes, so the cause is not proved. Two causes that could give such a loss are mended: [a partial overlap](bugs/partial-overlap-drops-a-segment.md) and [a short hole beside a longer gap](bugs/short-hole-hides-a-longer-gap.md). A change of sender may still cost half a second at the old take's end and at the new one's start with no hole, since `InFlight` allows that. One soak also listed holes of 10 ms in the audio of two packagers' union, which were not traced.
