@@ -41,15 +41,20 @@ type checkpoint struct {
 	by     media.Position // it is delivered once the frames up to this one have left; zero until they are written
 }
 
-// span is how long after a frame was written a viewer that has lost it, or skips it, is ready to go on.
-func (w *Writer) span() time.Duration { return treeDelay + w.Trail }
+// readyAt returns when a viewer is ready to go on that has lost the frame of an airTime, or skips it at the takeover.
+func (w *Writer) readyAt(at time.Duration) time.Duration {
+	return max(at, w.airedAt+w.Trail) + treeDelay
+}
 
 // Delivered returns a serial number once viewers have had the messages up to it, and otherwise zero.
 // Taken is how far the frames have left the origin. Call it often, also while the sender is off the air.
 func (w *Writer) Delivered(onAir bool, taken media.Position) (serial uint64) {
 	if !onAir {
-		w.checkpoints, w.checked = nil, 0
+		w.checkpoints, w.checked, w.onAir = nil, 0, false
 		return 0
+	}
+	if !w.onAir {
+		w.onAir, w.airedAt = true, w.air.elapsed
 	}
 	if carried := w.Carried(); carried > w.checked && len(w.checkpoints) < maxKept {
 		w.checkpoints, w.checked = append(w.checkpoints, checkpoint{serial: carried, at: w.air.elapsed}), carried
@@ -60,7 +65,7 @@ func (w *Writer) Delivered(onAir bool, taken media.Position) (serial uint64) {
 			servedAt = min(servedAt, l.servedAt)
 		}
 	}
-	for i := 0; i < len(w.checkpoints) && servedAt-w.checkpoints[i].at > w.span(); i++ {
+	for i := 0; i < len(w.checkpoints) && servedAt > w.readyAt(w.checkpoints[i].at); i++ {
 		w.checkpoints[i].by = cmp.Or(w.checkpoints[i].by, w.newest)
 	}
 	for len(w.checkpoints) > 0 && w.checkpoints[0].by != 0 && taken >= w.checkpoints[0].by {

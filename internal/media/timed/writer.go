@@ -21,6 +21,9 @@ type Writer struct {
 	newest media.Position // of any layer
 	air    airTime
 
+	onAir   bool
+	airedAt time.Duration // the airTime of its takeover
+
 	sent    uint64         // as Sent last returned it
 	sending uint64         // what it will return
 	sentBy  media.Position // once the frames up to this one have left
