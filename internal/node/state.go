@@ -50,12 +50,12 @@ func (n *Node) lockState() (err error) {
 }
 
 // stateOwner describes the node to its default directories. Its seat is what a new host name and a new secret leave as it was.
-// Two nodes with one seat cannot run on one machine at once.
+// Containers on one volume may all have one address, so the seat has the roles too: whoever takes a directory over must finish its work.
 func (n *Node) stateOwner() statefile.Owner {
 	owner := statefile.Owner{Name: n.plan.Name, Marks: n.ring.Marks(), Source: n.ring.File()}
 	if n.plan.gossip.Port() != 0 {
-		owner.Seat = fmt.Sprintf("%q at %s", n.plan.givenName, n.plan.Gossip)
-		owner.Source = cmp.Or(owner.Source, "the variable of "+owner.Seat)
+		place := fmt.Sprintf("%q at %s", n.plan.givenName, n.plan.Gossip)
+		owner.Seat, owner.Source = fmt.Sprint(place, " as ", n.plan.roles), cmp.Or(owner.Source, "the variable of "+place)
 	}
 	return owner
 }

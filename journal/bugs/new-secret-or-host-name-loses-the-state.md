@@ -12,7 +12,7 @@ Found by: a model tester (restore-2 and restore-9, and a lead on namesakes)
 |---|---|
 | One mark for every user of the variable | A second fleet on the machine would take a stopped node's directory |
 | Merge each kind of file from the fleet's other directories | It cannot do a spool or webhooks, and finds nothing under a new secret |
-| **A seat: `--name` as given, and `--gossip`** | Chosen. Two nodes with one seat cannot run on one machine at once |
+| **A seat: `--name` as given, and `--gossip`** | Chosen. I thought that two nodes with one seat cannot run on one machine at once, but [containers can](container-takes-another-roles-directory.md) |
 
 **Fix.** The variable's mark is the seat. A node with no directory of its name renames its fleet's free one with its seat. Namesakes prefer their own seats, in whatever order they start.
 Directories of 0.8.0 have no seat, so usage and orders are also merged from the fleet's other directories, as revocations were.
