@@ -120,6 +120,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
+- [A new container took a stopped packager's state directory](container-takes-another-roles-directory.md)
+- [After a split, one take hid what another had stored](overlapping-takes-hid-stored-time.md)
 - [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
 - [A node that has not met the fleet calls its answers whole](answers-call-themselves-whole.md)
 - [Lists of sessions lack those that are migrating](lists-lack-migrating-sessions.md)
@@ -129,6 +131,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Busy edges are emptied onto other busy edges](busy-edges-empty-onto-each-other.md)
 - [A replay with from= lacked a lower layer's first seconds](clip-of-a-lower-layer-begins-late.md)
 - [One stretch was listed as two holes](one-stretch-is-two-holes.md)
+- [Keyframes stayed large after a takeover with a trail](trail-kept-keyframes-large.md)
 - [Two stuttering edges are both emptied, where only one may be](two-stuttering-edges-both-leave.md)
 - [A sender's break counts as recorded time](a-break-counts-as-recorded.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)

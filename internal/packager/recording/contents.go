@@ -26,6 +26,7 @@ type take struct {
 	overlapping     []stored       // the segments that have given way to others, and reach further than those
 	settled         media.Position // as in journalLine
 	endedAt         media.Position // how far it had come when a journal last called it ended; zero if none has
+	cutAt           media.Position // where other takes go on, in a copy that has only a part of it; zero if it has the end
 }
 
 // last returns the segment whose frames reach furthest, or one without a name. AAC only repeats the Opus.

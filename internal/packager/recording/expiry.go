@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"syscall"
 	"time"
@@ -99,7 +100,16 @@ func (f *folder) expire(before time.Time) error {
 	if len(needed) == 0 {
 		return f.removeAll(before, len(named) > 0)
 	}
-	if len(needed) < len(named) {
+	c, err := f.reader.current()
+	if err != nil {
+		return err
+	}
+	shrinks := f.expireHidden(c.takes, next, named, before) || len(needed) < len(named)
+	for _, t := range c.takes { // what is hidden now may be shown once another take has gone
+		t.addFiles(named, whole.expiry)
+		t.addFiles(needed, next)
+	}
+	if shrinks {
 		if err = f.noteExpiry(next); errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
 			_, err = f.removeMedia(before, needed)
 			err = errors.Join(err, f.noteExpiry(next))
@@ -112,6 +122,38 @@ func (f *folder) expire(before time.Time) error {
 		return err
 	}
 	return f.removeJournals(whole.expiry)
+}
+
+// expireHidden adds to an expiry the old segments that other takes hide, and reports whether there were any.
+func (f *folder) expireHidden(takes []*take, next expiry, shown map[string]bool, before time.Time) (found bool) {
+	for i, t := range takes {
+		isOver := i+1 < len(takes) && t.start() != never && next.Takes[t.publication].Holes != never
+		for r, segments := range t.segments {
+			kept := next.Takes[t.publication].Kept[r]
+			for _, s := range segments[sort.Search(len(segments), func(i int) bool { return segments[i].start >= kept }):] {
+				if shown[s.name] || !f.writtenBefore(s.name, before) {
+					isOver = false
+					break
+				}
+				part := expiredPart{Holes: s.end}
+				part.Kept[r], found = s.start+1, true
+				next.raise(t.publication, part)
+			}
+			if last := lastOf(segments).name; last != "" {
+				isOver = isOver && (f.writtenBefore(last, before) || isAbsent(f.path, last))
+			}
+		}
+		if isOver {
+			next.raise(t.publication, expiredUntil(never))
+			found = true
+		}
+	}
+	return found
+}
+
+func expiredUntil(end media.Position) expiredPart {
+	all := [hls.Renditions]media.Position{end, end, end, end, end}
+	return expiredPart{all, all, end}
 }
 
 // noteExpiry stores a new expiry, and derives the playlists anew.
@@ -219,17 +261,20 @@ func (f *folder) writtenBefore(name string, before time.Time) bool {
 func (r *Recording) files() map[string]bool {
 	names := map[string]bool{}
 	for i := range r.takes {
-		t := &r.takes[i]
-		kept := r.expiry.Takes[t.publication].Kept
-		for rendition, segments := range t.segments {
-			for _, s := range segments {
-				if s.start >= kept[rendition] {
-					names[s.name], names[s.init] = true, true
-				}
+		r.takes[i].addFiles(names, r.expiry)
+	}
+	return names
+}
+
+func (t *take) addFiles(names map[string]bool, e expiry) {
+	kept := e.Takes[t.publication].Kept
+	for rendition, segments := range t.segments {
+		for _, s := range segments {
+			if s.start >= kept[rendition] {
+				names[s.name], names[s.init] = true, true
 			}
 		}
 	}
-	return names
 }
 
 // expiryAt returns what has expired once all is gone that was written before a time, and that nothing newer needs.
@@ -245,18 +290,19 @@ func (r *Recording) expiryAt(before time.Time) expiry {
 func (r *Recording) expiryFrom(first int, floor media.Position) expiry {
 	next := expiry{Sweep: r.expiry.Sweep + 1, Replay: r.expiry.Replay, Plain: r.expiry.Plain, Takes: map[media.PublicationName]expiredPart{}}
 	for i := range r.takes {
-		if part, known := r.expiry.Takes[r.takes[i].publication]; i < first {
-			all := [hls.Renditions]media.Position{never, never, never, never, never}
-			next.Takes[r.takes[i].publication] = expiredPart{all, all, never}
-		} else if known {
-			next.Takes[r.takes[i].publication] = part
+		t := &r.takes[i]
+		if part, known := r.expiry.Takes[t.publication]; known {
+			next.raise(t.publication, part)
+		}
+		if i < first {
+			next.raise(t.publication, expiredUntil(cmp.Or(t.cutAt, never)))
 		}
 	}
 	if first == len(r.takes) {
 		return next
 	}
 	if floor > 0 {
-		next.Takes[r.takes[first].publication] = r.expiredPartOf(&r.takes[first], floor)
+		next.raise(r.takes[first].publication, r.expiredPartOf(&r.takes[first], floor))
 	}
 	for rendition := range hls.Renditions {
 		all := r.listing(rendition, true)
@@ -275,6 +321,16 @@ func (r *Recording) expiryFrom(first int, floor media.Position) expiry {
 		}
 	}
 	return next
+}
+
+// raise has at least a part of a take expire.
+func (e expiry) raise(publication media.PublicationName, part expiredPart) {
+	known := e.Takes[publication]
+	for r := range hls.Renditions {
+		part.Listed[r], part.Kept[r] = max(part.Listed[r], known.Listed[r]), max(part.Kept[r], known.Kept[r])
+	}
+	part.Holes = max(part.Holes, known.Holes)
+	e.Takes[publication] = part
 }
 
 // firstYoung returns the index of the first take with a segment that is not old, and the least end of such a segment.

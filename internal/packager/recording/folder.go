@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/cmaf"
@@ -30,7 +31,8 @@ type folder struct {
 	path   string
 	sync   func(*os.File) error
 	reader *reader
-	wanted func() []Period // nil if all is
+	wanted func() []Period  // nil if all is
+	now    func() time.Time // nil if every segment is fresh
 
 	contents    *contents   // as they were last brought into order; nil if they must be again
 	journal     string      // the one that it appends to

@@ -155,8 +155,8 @@ func (c *contents) leaveOutDeleted(p place) {
 	}
 	whole := newRecording(p, c)
 	first, floor := whole.cleanStart(deleted)
-	if c.expiry = whole.expiryFrom(first, floor); first == len(c.takes) && first > 0 {
-		last := c.takes[first-1] // it may yet go on
+	if c.expiry = whole.expiryFrom(first, floor); first == len(whole.takes) && first > 0 {
+		last := c.takes[len(c.takes)-1] // it may yet go on
 		part := expiredPart{Holes: last.last().end}
 		for r, segments := range last.segments {
 			part.Listed[r], part.Kept[r] = part.Holes, lastOf(segments).start+1
@@ -172,9 +172,9 @@ func (c *contents) leaveOutDeleted(p place) {
 
 // cleanStart is firstYoung, moved on to where the recording needs no deleted segment if that is near.
 func (r *Recording) cleanStart(deleted map[string]bool) (first int, floor media.Position) {
-	passed := map[media.PublicationName]bool{}
+	passed := map[media.PublicationName]media.Position{}
 	for {
-		if first, floor = r.firstYoung(func(s stored) bool { return deleted[s.name] || passed[s.publication] }); floor == 0 {
+		if first, floor = r.firstYoung(func(s stored) bool { return deleted[s.name] || s.start < passed[s.publication] }); floor == 0 {
 			return first, floor
 		}
 		t, floors := &r.takes[first], []media.Position{floor}
@@ -192,7 +192,9 @@ func (r *Recording) cleanStart(deleted map[string]bool) (first int, floor media.
 		if t.last().end >= floor+raggedStart || first == len(r.takes)-1 {
 			return first, floor
 		}
-		passed[t.publication] = true
+		for _, own := range t.segments {
+			passed[t.publication] = max(passed[t.publication], lastOf(own).start+1)
+		}
 	}
 }
 

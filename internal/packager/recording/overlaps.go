@@ -20,6 +20,7 @@ import (
 type remainder struct {
 	entry stored
 	data  []byte
+	take  int // the index of the one that it was found in
 }
 
 // remainders reads the overlapping segments that have frames which the recording lacks. It waits for the disk and the store.
@@ -44,6 +45,7 @@ func (p place) remainders(takes []take) (all []remainder, _ error) {
 				return nil, err
 			}
 			if rest, found := remainderOf(s, data, own[next-1], end); found {
+				rest.take = i
 				all, kept[s.rendition] = append(all, rest), slices.Insert(slices.Clone(own), next, rest.entry)
 			}
 		}
@@ -71,7 +73,7 @@ func remainderOf(s stored, data []byte, before stored, end media.Position) (_ re
 	}
 	data = clock.Fit(samples, e.start, e.end)
 	e.name, e.idle, e.bytes, e.checksum = e.name+".m4s", min(e.idle, e.end-e.start-1), len(data), crc32.ChecksumIEEE(data)
-	return remainder{e, data}, e.isValid()
+	return remainder{entry: e, data: data}, e.isValid()
 }
 
 // storeRemainders gives each its file and its line, unless the recording has got those frames meanwhile.
@@ -104,7 +106,7 @@ func (r *Recording) withRemainders() (*Recording, error) {
 	}
 	takes := slices.Clone(r.takes)
 	for _, rest := range all {
-		s, t := rest.entry, &takes[slices.IndexFunc(takes, func(t take) bool { return t.publication == rest.entry.publication })]
+		s, t := rest.entry, &takes[rest.take]
 		own := t.segments[s.rendition]
 		t.segments[s.rendition] = slices.Insert(slices.Clone(own), sort.Search(len(own), func(i int) bool { return own[i].start > s.start }), s)
 	}

@@ -270,7 +270,7 @@ func (r *Recorder) enqueue(id media.StreamID, j job) {
 func (r *Recorder) queueOf(id media.StreamID) *queue {
 	q := r.queues[id]
 	if q == nil {
-		q = &queue{folder: cmp.Or(r.ended[id].folder, &folder{path: folderOf(r.dir.path, id)}), doneAt: r.ended[id].at}
+		q = &queue{folder: cmp.Or(r.ended[id].folder, &folder{path: folderOf(r.dir.path, id), now: time.Now}), doneAt: r.ended[id].at}
 		q.folder.sync, q.folder.reader, r.queues[id] = r.sync, r.readerOf(id), q
 		q.folder.reader.recent.Store(new(q.folder.recent))
 		if wanted := r.wanted; wanted != nil {

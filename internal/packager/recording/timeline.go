@@ -9,87 +9,65 @@ import (
 )
 
 // A recording is one timeline. In a split, each side airs a sender of its own, so two packagers' takes may cover the same
-// time. The later take is then shown only from where the earlier ends. But takes also overlap after the clock has gone
-// back, and both must then be shown whole. Only their writer can tell, so a take without its word is never cut.
+// time. They are then shown in turns. But takes also overlap after the clock has gone back, and both must then be shown whole.
+// Only their writer can tell, so a take without its word is never cut.
 
-// noteRewind says in a take's journal that the clock has gone back, if the folder has frames from after a segment that is just being stored.
-// The store may be listed only once a take has begun. What another side has aired is then never far ahead.
+// noteRewind says in a take's journal that the clock has gone back, if the folder has frames from the future.
+// A segment may be old by the time that it is stored, as one is that begins at a cached keyframe.
 func (f *folder) noteRewind(segment *hls.Segment) error {
-	own, reached := f.contents.find(segment.Publication), segment.Start+InFlight
+	c := f.contents
+	own, age := c.find(segment.Publication), media.Position(0)
 	if own != nil && own.rewound {
 		return nil
-	} else if own != nil && own.start() != never {
-		reached = segment.End + maxBreak
 	}
-	if !slices.ContainsFunc(f.contents.takes, func(t *take) bool { return t != own && t.last().framesEnd() > reached }) {
+	if f.now != nil {
+		age = max(PositionAt(f.now())-(segment.End-segment.Ahead), 0)
+	}
+	// The store may be listed only once a take has begun. What another side has aired is then never far ahead.
+	rewound := slices.ContainsFunc(c.takes, func(t *take) bool { return t != own && t.last().framesEnd() > segment.End+age+maxBreak })
+	if own == nil || own.start() == never {
+		for name, j := range c.journals {
+			rewound = rewound || c.files[name] != nil && j.take != own && min(j.end, j.take.last().framesEnd()) > segment.Start+age+InFlight
+		}
+	}
+	if !rewound {
 		return nil
 	}
 	return f.write(segment.Publication, segment.Start-segment.Ahead, journalLine{Rewound: true})
 }
 
-// onOneTimeline returns copies of some takes, of which none repeats another's time.
-func onOneTimeline(all []*take) []take {
-	takes := make([]take, len(all))
-	var run []*take // those since the timeline last began anew, with segments
-	for i := range all {
-		t := &takes[i]
-		if *t = *all[i]; t.start() == never { // the writer only appends to its slices
-			continue
+// onOneTimeline returns copies of some takes, of which none repeats another's time. One that overlaps others may be in several parts.
+func onOneTimeline(all []*take) (takes []take) {
+	type group struct {
+		first int // the index of the first of some takes that overlap
+		end   media.Position
+	}
+	var groups []group
+	anew, began := 0, never // the group with which the timeline last began anew, and where
+	for i, t := range all {
+		g, start := group{i, t.last().framesEnd()}, t.start()
+		if start != never && (!t.placed || t.rewound || start < began-maxBreak) {
+			anew, began = len(groups), min(start, t.order+t.last().ahead) // retention may have taken its first journals
 		}
-		if len(run) == 0 || !t.placed || t.rewound || t.start() < run[0].start()-maxBreak {
-			run = []*take{t}
-			continue
-		}
-		switch reached := run[len(run)-1].last().framesEnd(); {
-		case t.start() >= reached-media.SameInstant:
-		case t.last().framesEnd() <= reached:
-			*t = take{publication: t.publication, order: t.order}
-			continue
-		default:
-			joint := t.keyframeBy(reached)
-			for _, earlier := range run {
-				earlier.keep(0, joint-t.lead) // as at any change of sender, no picture may be shown twice
+		for n := len(groups) - 1; n >= anew && (groups[n].end == 0 || start < groups[n].end-media.SameInstant); n-- {
+			if groups[n].end != 0 { // it is not a take with only holes
+				g, groups = group{groups[n].first, max(g.end, groups[n].end)}, groups[:n]
 			}
-			t.keep(joint, never)
-			run = slices.DeleteFunc(run, func(earlier *take) bool { return earlier.start() == never })
 		}
-		run = append(run, t)
+		groups = append(groups, g)
+	}
+	for i, g := range groups {
+		members := all[g.first:]
+		if i+1 < len(groups) {
+			members = all[g.first:groups[i+1].first]
+		}
+		if len(members) == 1 {
+			takes = append(takes, *members[0]) // the writer only appends to its slices
+		} else {
+			takes = append(takes, inTurns(members)...)
+		}
 	}
 	return takes
-}
-
-// keyframeBy returns the position of the take's last keyframe up to another, or that one if it has none.
-func (t *take) keyframeBy(position media.Position) media.Position {
-	var key media.Position
-	for _, s := range slices.Concat(t.segments[:media.MaxLayers]...) {
-		if s.independent && s.start <= position {
-			key = max(key, s.start)
-		}
-	}
-	if key == 0 {
-		return position
-	}
-	return key
-}
-
-// keep leaves a copy of a take only what lies between two positions.
-func (t *take) keep(start, end media.Position) {
-	if start <= t.start() && end >= t.last().framesEnd() {
-		return
-	}
-	for r, own := range t.segments {
-		t.segments[r] = between(own, start, end)
-	}
-	var holes []hole
-	for _, h := range t.holes {
-		if h.Start < end && (h.End == 0 && end == never || h.End > start) {
-			h.Start, h.End = max(h.Start, start), min(h.End, end)
-			holes = append(holes, h)
-		}
-	}
-	if t.holes = holes; end != never {
-		t.endedAt = max(t.endedAt, end)
-	}
 }
 
 // codec returns that of the take's video, or zero if it has none.
