@@ -15,6 +15,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A heal freezes the viewers who had the primary throughout](heal-costs-the-primarys-side.md)
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [Video that comes after its audio lengthens a takeover between a gateway's sessions](late-video-lengthens-a-twins-takeover.md)
+- [A recording that is lost with its spool is never announced](lost-spool-is-never-announced.md)
+- [A confirmed message is overtaken at a takeover](message-overtaken-at-a-takeover.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
@@ -31,6 +33,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Three freezes that the known issues listed without a record](unrecorded-freezes.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 - [A stream in VP8 and AV1 has no HLS](vp8-beside-av1-has-no-hls.md)
+- [A webhook is given up once its stream has 32 later ones](webhook-given-up-for-later-ones.md)
 
 ## Partly fixed
 

@@ -21,7 +21,6 @@ A model tester of these fixes then got 204 at the door of an origin that had jus
 
 **Cost.** One more round trip for each post, if there are several origins. A door of f187c207 still gives a refused message to the origins that are not on air.
 
-**What remains.** A message that is posted at the moment of a takeover, at a door that is cut from the new origin, can still be overtaken there by another door's post. That needs the two posts to overlap, or the second door to be cut from the old origin. It has not been seen.
-A second look found no fix that keeps the other promises. Neither origin can know of the other's post, so no numbering orders them. Showing the overtaken one late breaks the order for viewers who had it first, and leaves viewers with different latest messages. Refusing a post unless every origin has it stops all posts while one hangs.
+**What remains.** A message can still be [overtaken at a takeover](message-overtaken-at-a-takeover.md), if the two origins cannot reach each other.
 
 **Tests.** `TestEveryConfirmedMessageComesOnceAndInOrderUnderRandomFaults` and `TestARefusedMessageIsKeptNowhere` in `internal/node`.
