@@ -35,15 +35,19 @@ const ownTurnWait = 1400 * time.Millisecond
 const ownProofWait = ownTurnWait - 400*time.Millisecond
 
 // From these shares of its processor or its path, an edge's pacts get the long term. That is well before its calls are late,
-// since the change is work too, and a host can take half of the processor at any moment.
+// since the change is work too, and a host can take half of the processor at any moment. A stated path does not count, since calls go first there.
 const busyProcessor, busyPath = 0.15, 0.5
+
+func (e *Edge) statesPath() bool {
+	return e.control.senders.Stated.Bitrate > 0 || e.control.senders.Stated.Packets > 0
+}
 
 // Condition implements backup.Edge. It counts the room in sessions like those that the edge backs up.
 func (e *Edge) Condition() backup.Condition {
 	now, seated, price := mono.Now(), e.roster.seated(), e.backedUp.price.Load()
 	viewers := seated.Viewers
 	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.FedWithin(now, feedLostAfter) && !e.reach.Doubted(now) && !e.standing.degraded()}
-	condition.Busy = e.control.decided().ProcessorBusy >= busyProcessor || e.control.decided().PathBusy >= busyPath
+	condition.Busy = e.control.decided().ProcessorBusy >= busyProcessor || e.control.decided().PathBusy >= busyPath && !e.statesPath()
 	if e.roomForMigration(price) == nil {
 		condition.Room = min(e.migrationLimit(), e.control.decided().RoomFor(true, seated, price).Viewers) - viewers
 		condition.Lasting = e.lastingRoom(condition.Room, viewers)

@@ -17,6 +17,7 @@ func init() {
 	schedules["late-calls-at-quiet-edges"] = schedule{lateCallsAtQuietEdges, 8}
 	schedules["late-calls-and-a-dead-edge"] = schedule{edgeDiesUnderALongTerm, 8}
 	schedules["new-sender-at-busy-edges"] = schedule{senderChangesAtBusyEdges, 8}
+	schedules["late-calls-and-a-lost-zone"] = schedule{zoneIsLostUnderLongTerms, 8}
 	schedules["late-hosts"] = schedule{hostsLoseHalfTheirTime, 8}
 	schedules["zones-of-one-edge"] = schedule{func(w *world) { zonesOfOneEdge(w, 80, 4) }, 1}
 	schedules["zones-of-one-edge-few"] = schedule{func(w *world) { zonesOfOneEdge(w, 10, 12) }, 8}
@@ -68,7 +69,9 @@ func (w *world) anyZones(l *layout) {
 
 // lateCallsAtBusyEdges makes every call up to 400 ms late. Nobody notices, not even the first time.
 func lateCallsAtBusyEdges(w *world) {
-	crowd, began := w.seatAtCost(6, 10, between(w, 0.3, 0.5), w.anyZones), now()
+	// One lease here stands for hundreds in a single call. A large edge spreads those over 48 backups, and not over five.
+	spread := func(l *layout) { l.costs.Sessions = l.costs.Sessions * 5 / 48 }
+	crowd, began := w.seatAtCost(6, 10, between(w, 0.3, 0.5), w.anyZones, spread), now()
 	mend := w.delayCalls(oneOf(w, 400*time.Millisecond, between(w, 100*time.Millisecond, 400*time.Millisecond)))
 	time.Sleep(between(w, time.Second, 12*time.Second))
 	mend()
@@ -121,6 +124,20 @@ func edgeDiesUnderALongTerm(w *world) {
 			w.failf("%s still has the long term", s.name)
 		}
 	}
+}
+
+// zoneIsLostUnderLongTerms has the next origin wait for those, or the zone's viewers would miss its keyframe and have no request left.
+func zoneIsLostUnderLongTerms(w *world) {
+	w.startZones()
+	crowd := w.seatIn(1, 9)
+	mend := w.delayCalls(200 * time.Millisecond)
+	time.Sleep(2 * time.Second)
+	mend()
+	time.Sleep(between(w, 10*time.Second, 10*time.Second+groupLength))
+	began := now()
+	w.loseZone(1)
+	time.Sleep(resumeWithin)
+	w.keepPicture(crowd, since(began), zoneLossGap)
 }
 
 // senderChangesAtBusyEdges kills the origin. The new sender's first keyframe waits for one call, and not for a lease of every session.

@@ -11,7 +11,7 @@ import (
 
 func init() {
 	schedules["zone-wakes-beside-full-links"] = schedule{func(w *world) { zoneWakesBesideFullLinks(w, 0.8) }, 1}
-	provoke("zone-wakes-beside-fuller-links", func(w *world) { zoneWakesBesideFullLinks(w, 0.85) }, `a gap over 400ms`, 30, longGap, `status says`)
+	provoke("zone-wakes-beside-fuller-links", func(w *world) { zoneWakesBesideFullLinks(w, 0.98) }, `a gap over 400ms`, 30, longGap, `status says`)
 }
 
 // zoneWakesBesideFullLinks stops a zone, and wakes it once the others' links are nearly full with its viewers.

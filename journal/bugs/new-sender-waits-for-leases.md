@@ -11,6 +11,8 @@ Found by: the lab, in `scale/breadth` with 340,000 viewers.
 **Fix.** A renewal names the publications that the pact's sessions have left, and a session waits only for that (`owner/left.go`). At a takeover the backup strikes those names from the state, which is then what an owner sends between two senders.
 The states follow over 5 s at an edge with long terms, and at once elsewhere. A pact with a backup of 0.8.0 still uses leases.
 
+The first version also named a live publication that one viewer had dropped, which a second reader caught. All of the pact's sessions would have lost their place in it. A drop is now told by a lease (`TestOnlyAPublicationThatIsOverIsLeftForAllViewers`).
+
 Telling the backups as soon as a stream falls silent was not built. It would have every session send two more leases at each stall of its feed.
 
 **Figures.** In `new-sender-at-busy-edges`, the median viewer's first frame took 215 to 396 ms longer on its way than the frame before, in 12 seeds. It now takes 110 to 125 ms, and viewers' gaps are about as long as without migration.

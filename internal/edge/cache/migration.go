@@ -104,6 +104,11 @@ func (c *Cursor) Followed() media.PublicationName {
 	return 0
 }
 
+// Named reports whether the publication, which may be nil, has a name.
+func (p *Publication) Named(name media.PublicationName) bool {
+	return p != nil && p.LiveAt() != 0 && p.name == name
+}
+
 // Place returns that of the cursor and of its stream's audio, which may be nil.
 func (c *Cursor) Place(audio *AudioCursor) Place {
 	place, reached := Place{After: c.after, Name: c.Followed(), Parked: c.parked, Guarded: c.guarded, Codec: c.codec}, max(c.stamp, c.position)

@@ -24,8 +24,10 @@ const parkAfter = 500 * time.Millisecond
 
 // Follower is told of changes of the publications that a viewer follows.
 type Follower interface {
-	Leave(now mono.Time, name media.PublicationName)
 	Follow(now mono.Time)
+	// Leave is for a publication that is over for all viewers, and Outdated for one that only this viewer has dropped.
+	Leave(now mono.Time, name media.PublicationName)
+	Outdated()
 }
 
 // TellPublications tells the backups of such changes. One that went on in an earlier publication
@@ -33,15 +35,18 @@ type Follower interface {
 func (tx *Sender) TellPublications(now mono.Time, backups Follower) {
 	for i := range tx.streams {
 		s := &tx.streams[i]
-		switch followed := s.frames.Followed(); {
+		followed := s.frames.Followed()
+		switch {
 		case followed == s.backedUp:
+			continue
 		case s.backedUp == 0:
-			s.backedUp = followed
 			backups.Follow(now)
+		case tx.shared.Source.Publication(s.id).Named(s.backedUp):
+			backups.Outdated()
 		default:
 			backups.Leave(now, s.backedUp)
-			s.backedUp = followed
 		}
+		s.backedUp = followed
 	}
 }
 
