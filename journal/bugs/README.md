@@ -5,6 +5,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Open
 
 - [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
+- [A file that a gateway adds H.264 to stays off the air when it is sent again](a-replayed-file-with-h264-beside-stays-off-air.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
 - [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
