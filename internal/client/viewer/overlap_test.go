@@ -39,8 +39,10 @@ func TestNothingIsShownThatAnOfferUnderWayAsksFor(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inWorld(t, func(w *world) {
 				c.prepare(w)
-				shown := len(w.frames)
-				w.run(400 * time.Millisecond)
+				shown, old := len(w.frames), w.viewer.current
+				if w.run(400 * time.Millisecond); !old.tracks[0].handOver.set {
+					w.t.Error("the draining edge sent nothing")
+				}
 				if playsOn := len(w.frames) > shown; playsOn != c.playsOn || slices.Contains(w.left, "edge-0") == playsOn {
 					w.t.Errorf("it has shown %d more frames, and left %v", len(w.frames)-shown, w.left)
 				}

@@ -17,13 +17,13 @@ type Format struct {
 	RTXPayloadType uint8 // zero if repairs are plain resends
 	REDPayloadType uint8 // of redundant Opus (RFC 2198); zero unless a viewer takes it
 	Feedback       Feedback
-	// Smooth is the most pixels that a viewer has said it decodes smoothly, or zero if it has not.
-	Smooth uint32
 	// Main10, in H.265, says that the line offers that profile too.
 	Main10 bool
+	h265   h265Parameters // here it takes only padding
+	// Smooth is the most pixels that a viewer has said it decodes smoothly, or zero if it has not.
+	Smooth uint32
 
 	h264 h264Parameters
-	h265 h265Parameters
 }
 
 // h265Parameters are what an answer must repeat of a format of H.265 (RFC 7798, section 7.2.2). The zero value has the defaults.

@@ -15,12 +15,15 @@ import (
 
 const sizeOfMostPayloads = 300
 
-// recut passes a clip through Pion's packetizer and a Recutter, which is kept from judging the pictures' order.
+// recut passes a clip through Pion's packetizer and a Recutter, with rising timestamps.
+// Those are wrong for B-frames, so the Recutter is kept from judging the order of a clip that has some.
 func recut(clip string) (frames []*media.Frame) {
 	r := NewRecutter(nil)
 	for i, picture := range codectest.Pictures(clip) {
 		r.Begin(uint32(i), 0)
-		r.group.unbroken = false
+		if clip == "x265-reordered" {
+			r.group.unbroken = false
+		}
 		frames = append(frames, testkit.Must(r.Recut(new(codecs.H265Payloader).Payload(sizeOfMostPayloads, picture))))
 	}
 	return frames
