@@ -13,9 +13,9 @@ import (
 // figuresAt returns the figures of the broadcast "cup", once an origin has some.
 func (c *cluster) figuresAt(n *Node) (figures audience.Broadcast) {
 	c.eventually("an origin has counted", func() bool {
-		all, _, err := n.collector.Fleet(c.Context(), audience.Query{Broadcast: "cup"})
-		if len(all) > 0 {
-			figures = all[0]
+		count, err := n.collector.Fleet(c.Context(), audience.Query{Broadcast: "cup"})
+		if len(count.Broadcasts) > 0 {
+			figures = count.Broadcasts[0]
 		}
 		return err == nil
 	})

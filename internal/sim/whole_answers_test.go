@@ -22,22 +22,25 @@ func init() {
 // apiAnswer has the fields of all the answers that these schedules read.
 type apiAnswer struct {
 	status.Sessions
-	Usage   []status.Usage
-	Streams []status.Stream
-	Record  *bool
-	code    int
+	Usage      []status.Usage
+	Streams    []status.Stream
+	Broadcasts []status.Broadcast
+	Record     *bool
+	code       int
 }
 
 func (a apiAnswer) whole() bool { return a.code == http.StatusOK && len(a.Unreached) == 0 }
 
-// newBackOffice returns a function that makes a request such as "GET /usage" at a node.
+// trustLocalRequests lets a node answer without a token, which it could not check until it had met the voters.
+func trustLocalRequests(config *node.Config) { config.Admin = fmt.Sprint("127.0.0.1:", adminPort) }
+
+// newBackOffice returns a function that makes a request such as "GET /usage" at a node, as if from its own machine.
 func (w *world) newBackOffice() func(at *server, request, body string) apiAnswer {
 	operator := w.operator(w.origins[0])
 	return func(at *server, request, body string) (answer apiAnswer) {
 		method, path, _ := strings.Cut(request, " ")
 		r := must(http.NewRequest(method, "http://"+at.at(adminPort)+status.API+path, strings.NewReader(body)))
-		r.Header.Set("Authorization", "Bearer "+operator.Token)
-		r.Close = true
+		r.Host, r.Close = "localhost", true
 		response, err := operator.HTTP.Do(r)
 		if err != nil {
 			return answer
@@ -56,7 +59,7 @@ func storedAnswersThroughStarts(w *world) {
 	var voters []string
 	count := oneOf(w, 1, 3, 3)
 	w.keepDisks(func(config *node.Config) {
-		if voters == nil {
+		if trustLocalRequests(config); voters == nil {
 			for _, s := range w.inAnyOrder(w.servers())[:count] {
 				voters = append(voters, s.at(gossipPort))
 			}
@@ -119,7 +122,7 @@ func storedAnswersThroughStarts(w *world) {
 
 // liveAnswersThroughDrainsAndCuts walks through the sessions while edges are drained, and asks a relay that has started beyond a cut.
 func liveAnswersThroughDrainsAndCuts(w *world) {
-	w.keepDisks(func(*node.Config) {})
+	w.keepDisks(trustLocalRequests)
 	w.startMigrating(3, func(l *layout) { l.origins, l.deaf = between(w, 1, 2), false })
 	w.awaitFleet()
 	crowd := w.arrive(10, time.Second)
@@ -162,6 +165,21 @@ func liveAnswersThroughDrainsAndCuts(w *world) {
 		if !check(w.origins[0], 4*time.Second) {
 			w.failf("at %v the list is not whole, though all nodes run", now())
 		}
+	}
+	// The count is that of the latest round, which a paused edge has missed.
+	paused := w.edge(crowd[0].edgeAt(now()))
+	counted := 0
+	time.AfterFunc(between(w, 2*time.Second, 3*time.Second), w.pause(paused))
+	for until := now() + 8*time.Second; now() < until; time.Sleep(100 * time.Millisecond) {
+		if list := ask(w.origins[0], "GET /broadcasts", ""); list.whole() {
+			if counted = list.Broadcasts[0].Viewers; counted != len(crowd) {
+				w.failf("at %v the fleet counts %d of %d viewers", now(), counted, len(crowd))
+				break
+			}
+		}
+	}
+	if counted == 0 {
+		w.failf("no count has been whole")
 	}
 	// It is no seed and no voter, so nobody else misses it.
 	stranger := w.newServers("relay", 2, 1)[0]

@@ -44,10 +44,12 @@ type Collector struct {
 	collector audience.Collector
 	usage     *replica.Offered[usage.Entry]
 	active    atomic.Bool
+	uncounted atomic.Pointer[[]string] // as in audience.Summary
 	caughtUp  atomic.Bool
 	entrusted atomic.Bool // it has records that the keepers may lack
 	announced chan struct{}
 	readAt    map[string]mono.Time // by node: until when Run has all that it has counted
+	watched   map[string]bool      // by edge: it had viewers when it last answered Run
 }
 
 // NewCollector makes the node answer the collecting origins.
@@ -82,7 +84,9 @@ func (c *Collector) Own(query audience.Query) audience.Summary {
 	if !c.active.Load() {
 		return audience.Summary{}
 	}
-	return c.collector.Summarize(query)
+	summary := c.collector.Summarize(query)
+	summary.Uncounted = *c.uncounted.Load()
+	return summary
 }
 
 // origins returns the first few live origins, by name.
@@ -145,10 +149,27 @@ func (c *Collector) takeRound(ctx context.Context) time.Duration {
 		name := fleet.GivenName(node)
 		round[name], longest = append(round[name], counts...), max(longest, len(counts))
 	}
+	c.noteUncounted(replies)
 	c.collector.Count(at, round)
 	c.noteRound(at, round)
 	c.readResting(ctx, began, slices.Sorted(maps.Keys(replies)))
 	return roundTime(len(replies), longest)
+}
+
+// noteUncounted finds the edges whose viewers a round may lack: the silent ones, and those that have lost all since they last answered.
+// An edge that has just stood still counts none.
+func (c *Collector) noteUncounted(replies map[string][]audience.Counts) {
+	var uncounted []string
+	watched := map[string]bool{}
+	for _, edge := range c.others.Running(fleet.Edge) {
+		counts, answered := replies[edge]
+		watched[edge] = !answered && c.watched[edge] || len(counts) > 0 && counts[0].Gauges.Viewers > 0 // the largest audience comes first
+		if !answered || c.watched[edge] && !watched[edge] {
+			uncounted = append(uncounted, edge)
+		}
+	}
+	c.watched = watched
+	c.uncounted.Store(&uncounted)
 }
 
 // readResting asks for all the records of those nodes of a round that may have a resting broadcast which no round has seen.
@@ -168,22 +189,29 @@ func (c *Collector) readResting(ctx context.Context, roundAt mono.Time, answered
 	}
 }
 
-// Fleet returns the figures of the collector that reaches the most nodes, and its name. No peak or total is below another collector's.
-func (c *Collector) Fleet(ctx context.Context, query audience.Query) (broadcasts []audience.Broadcast, origin string, err error) {
+// Count is the fleet's audience, as one origin has added it up.
+type Count struct {
+	Broadcasts []audience.Broadcast
+	Origin     string
+	Uncounted  []string // as in audience.Summary
+}
+
+// Fleet returns the count of the collector that reaches the most nodes. No peak or total is below another collector's.
+func (c *Collector) Fleet(ctx context.Context, query audience.Query) (Count, error) {
 	summaries := peers.Call(ctx, c.others, c.origins(collectingOrigins), summaryCall, query)
 	maps.DeleteFunc(summaries, func(_ string, summary audience.Summary) bool { return summary.Answered == 0 })
 	if len(summaries) == 0 {
-		return []audience.Broadcast{}, "", signal.Refuse(signal.Unavailable, "origins count the audience, and none has answered with a count")
+		return Count{Broadcasts: []audience.Broadcast{}}, signal.Refuse(signal.Unavailable, "origins count the audience, and none has answered with a count")
 	}
-	origin = slices.MaxFunc(slices.Sorted(maps.Keys(summaries)), func(a, b string) int { return cmp.Compare(summaries[a].Answered, summaries[b].Answered) })
+	origin := slices.MaxFunc(slices.Sorted(maps.Keys(summaries)), func(a, b string) int { return cmp.Compare(summaries[a].Answered, summaries[b].Answered) })
 	best := summaries[origin]
 	delete(summaries, origin)
 	for _, other := range slices.Sorted(maps.Keys(summaries)) {
 		best.CatchUp(summaries[other])
 	}
-	broadcasts = make([]audience.Broadcast, len(best.Broadcasts))
+	broadcasts := make([]audience.Broadcast, len(best.Broadcasts))
 	for i, figures := range best.Broadcasts {
 		broadcasts[i] = figures.Describe()
 	}
-	return broadcasts, origin, nil
+	return Count{broadcasts, origin, best.Uncounted}, nil
 }

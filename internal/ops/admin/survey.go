@@ -52,10 +52,10 @@ func (s *survey) view(fresh func() bool) status.Fleet {
 	if s.doneAt != 0 && fresh() {
 		return s.latest
 	}
-	var counted status.Fleet
+	var counted Count
 	var counting sync.WaitGroup
 	counting.Go(func() { // a failure leaves CountedBy empty
-		counted.Broadcasts, counted.CountedBy, _ = s.config.Collector.Fleet(context.Background(), audience.Query{})
+		counted, _ = s.config.Collector.Fleet(context.Background(), audience.Query{})
 	})
 	known := s.config.Members()
 	members := slices.Concat(known.Alive, known.Absent)
@@ -78,7 +78,7 @@ func (s *survey) view(fresh func() bool) status.Fleet {
 	}
 	counting.Wait()
 	s.latest, s.doneAt = status.Sum(at, s.config.Name, reports), mono.Now()
-	s.latest.Broadcasts, s.latest.CountedBy = counted.Broadcasts, counted.CountedBy
+	s.latest.Broadcasts, s.latest.CountedBy, s.latest.Uncounted = counted.Broadcasts, counted.Origin, counted.Uncounted
 	return s.latest
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"spillway.example/spillway/internal/control/fleet"
+	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/ops/admin"
 	"spillway.example/spillway/internal/ops/audience"
@@ -67,15 +68,16 @@ func (a *api) listBroadcasts(ctx context.Context, in *Paging) (list broadcastLis
 	if view.CountedBy == "" {
 		return list, signal.Refuse(signal.Unavailable, "origins count the audience, and none has answered with a count")
 	}
-	list.Broadcasts, list.Page = pageOf(view.AllBroadcasts(), func(b status.Broadcast) string { return b.Name }, *in, a.fleet.Unreached(ctx, view, fleet.Origin, fleet.Edge))
+	unreached := peers.Union(view.Uncounted, a.fleet.Unreached(ctx, view, fleet.Origin, fleet.Edge))
+	list.Broadcasts, list.Page = pageOf(view.AllBroadcasts(), func(b status.Broadcast) string { return b.Name }, *in, unreached)
 	return list, nil
 }
 
 func (a *api) getBroadcast(ctx context.Context, in *InBroadcast) (audience.Broadcast, error) {
 	name := string(in.Broadcast)
-	found, _, err := a.fleet.Collector.Fleet(ctx, audience.Query{Broadcast: name})
-	if err != nil || len(found) > 0 {
-		return append(found, audience.Broadcast{})[0], err
+	count, err := a.fleet.Collector.Fleet(ctx, audience.Query{Broadcast: name})
+	if err != nil || len(count.Broadcasts) > 0 {
+		return append(count.Broadcasts, audience.Broadcast{})[0], err
 	}
 	view := a.fleet.Fleet(false)
 	if len(view.Streams(name)) > 0 {

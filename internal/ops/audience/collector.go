@@ -128,6 +128,8 @@ type Query struct {
 type Summary struct {
 	Answered   int // nodes, in the latest round
 	Broadcasts []Figures
+	// Uncounted are the edges whose viewers that round may lack. The node that has made the round fills it in.
+	Uncounted []string `codec:",omitempty"`
 }
 
 // CatchUp raises the peaks and totals to those of another collector, which may know of nodes that this one has missed.

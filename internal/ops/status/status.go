@@ -47,6 +47,7 @@ type Fleet struct {
 	// Broadcasts have the largest audience first. CountedBy is the origin that has added them up, and is empty if none has answered.
 	Broadcasts []audience.Broadcast `json:"broadcasts"`
 	CountedBy  string               `json:"counted_by"`
+	Uncounted  []string             `json:"-"` // the edges whose viewers Broadcasts may lack
 	// SurvivedDeaths is how many of its largest edges could die now, and leave room for all viewers.
 	SurvivedDeaths int `json:"survived_deaths"`
 	// ZoneLosses says what the loss of each zone would do now. It is empty unless there are several.
