@@ -50,6 +50,7 @@ type Collector struct {
 	announced chan struct{}
 	readAt    map[string]mono.Time // by node: until when Run has all that it has counted
 	watched   map[string]bool      // by edge: it had viewers when it last answered Run
+	unsettled []string             // the edges that the last round has added to uncounted
 }
 
 // NewCollector makes the node answer the collecting origins.
@@ -157,7 +158,7 @@ func (c *Collector) takeRound(ctx context.Context) time.Duration {
 }
 
 // noteUncounted finds the edges whose viewers a round may lack: the silent ones, and those that have lost all since they last answered.
-// An edge that has just stood still counts none.
+// An edge that has just stood still counts none. Each is named for one more round, in which its viewers are still changing edges.
 func (c *Collector) noteUncounted(replies map[string][]audience.Counts) {
 	var uncounted []string
 	watched := map[string]bool{}
@@ -168,8 +169,8 @@ func (c *Collector) noteUncounted(replies map[string][]audience.Counts) {
 			uncounted = append(uncounted, edge)
 		}
 	}
-	c.watched = watched
-	c.uncounted.Store(&uncounted)
+	c.uncounted.Store(new(peers.Union(uncounted, c.unsettled)))
+	c.watched, c.unsettled = watched, uncounted
 }
 
 // readResting asks for all the records of those nodes of a round that may have a resting broadcast which no round has seen.
