@@ -148,3 +148,45 @@ func TestAnotherSidesNewerFramesAreNoSignOfAClockThatHasGoneBack(t *testing.T) {
 		})
 	}
 }
+
+// Takes begin and break off at any moment, have two layers and leads, and one track may stop before the others.
+func TestRaggedTakesNeverRepeatAndLoseOnlyTheirLeads(t *testing.T) {
+	t.Parallel()
+	for seed := range testkit.Seeds(uint64(60)) {
+		dir, random := t.TempDir(), rand.New(rand.NewPCG(seed, 8))
+		var longest, lead time.Duration
+		for ordinal := range int64(2 + random.IntN(2)) {
+			group, own, at := time.Duration(1+random.IntN(6))*time.Second, time.Duration(random.IntN(3)*random.IntN(2000))*time.Millisecond, 10*random.Float64()
+			var runs [][]*hls.Segment
+			for range 1 + random.IntN(2) {
+				var tracks [][]*media.Frame
+				length := 3 + 12*random.Float64()
+				for _, track := range []media.TrackID{0, 1, media.Audio} {
+					tracks = append(tracks, trackWithGroups(group, ordinal+1, track, at, at+length-float64(random.IntN(2)*random.IntN(3))))
+				}
+				runs, at = append(runs, packaged(tracks...)), at+length+1+8*random.Float64()
+			}
+			for _, s := range slices.Concat(runs...) {
+				s.Lead = media.Ticks(own)
+			}
+			alone := t.TempDir()
+			recordApart(t, alone, runs...)
+			copyFiles(folderOf(alone, game), folderOf(dir, game))
+			longest, lead = max(longest, time.Duration(decodedPictures(t, testkit.Must(Read(alone, game))))*time.Second/10), max(lead, own)
+		}
+		record(t, dir, nil)
+		whole := testkit.Must(Read(dir, game))
+		if got := time.Duration(picturesInRuns(t, whole)) * time.Second / 10; got < longest-time.Duration(len(whole.takes)-1)*(lead+minPause.Duration()) {
+			t.Errorf("seed %d: the export has pictures of %v in %d parts, and one take alone has %v", seed, got, len(whole.takes), longest)
+		}
+		for _, r := range []hls.Rendition{0, 1, hls.Opus} {
+			var reached media.Position
+			for _, e := range whole.Playlist(r, true, false).Entries {
+				if _, err := fetch(dir, e.Name); e.Start < reached-minPause || err != nil {
+					t.Errorf("seed %d: the replay goes back by %v to %s, with %v", seed, (reached - e.Start).Duration(), e.Name, err)
+				}
+				reached = e.Start + e.Length
+			}
+		}
+	}
+}
