@@ -25,6 +25,6 @@ A take can now be in several parts. The stronger model showed three faults of re
 | Prefer the primary whenever it has pictures | Each further change costs a lead, and journals do not say which sender that is |
 | **Stay with a take until it has no more** | Chosen |
 
-**Cost.** A change to a sender with a trail skips that trail, as a live takeover does. So a standby fills no hole that is shorter than its trail, and that hole stays listed. A hole in the sound alone is not filled.
+**Cost.** A change to a sender with a trail skips that trail, as a live takeover does. So a standby fills no hole that is shorter than its trail, and that hole stays listed. A hole in the sound alone is not filled. A take that outlasts another by under 0.5 s is not shown, since it replaced 2.3 s of the primary for a few frames on real processes.
 
 **Tests.** `TestOverlappingTakesFillEachOthersHoles`, `TestALaterTakesLeadComesOffThatTake`, `TestSoundGoesOnWhereNoTakeHasPictures` and `TestAnotherSidesNewerFramesAreNoSignOfAClockThatHasGoneBack`.

@@ -158,9 +158,9 @@ func (r *rival) entranceAfter(reached media.Position, isShown bool) entrance {
 		if isShown { // a gap this short is not worth two changes of sender
 			return entrance{resumes: max(f.start, reached) - InFlight, reaches: f.end}
 		}
-		e := entrance{reaches: f.end}
-		if f.start < reached-media.SameInstant {
-			e.skip = r.lead
+		e, least := entrance{reaches: f.end}, media.SameInstant
+		if f.start < reached-media.SameInstant { // it would replace a whole group, which a few frames are not worth
+			e.skip, least = r.lead, InFlight
 		}
 		e.at = max(f.start, reached+e.skip)
 		if e.resumes = e.at; !f.soundOnly {
@@ -172,7 +172,7 @@ func (r *rival) entranceAfter(reached media.Position, isShown bool) entrance {
 			}
 			e.at, e.resumes = r.keys[i], max(r.keys[i], e.at)
 		}
-		if e.resumes < f.end-media.SameInstant {
+		if e.resumes < f.end-least {
 			return e
 		}
 	}

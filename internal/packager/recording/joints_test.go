@@ -116,6 +116,13 @@ func TestALaterTakesLeadComesOffThatTake(t *testing.T) {
 	}
 }
 
+func TestATakeThatOutlastsAnotherByAFewFramesReplacesNoneOfIt(t *testing.T) {
+	dir, primary := t.TempDir(), packaged(trackOf(1, 0, 0, 20), trackOf(1, media.Audio, 0, 20))
+	recordApart(t, dir, primary)
+	recordApart(t, dir, packaged(trackWithGroups(10*time.Second, 2, 0, 2, 20.3), trackOf(2, media.Audio, 2, 20.3)))
+	wantFrames(t, testkit.Must(Read(dir, game)), primary)
+}
+
 func TestSoundGoesOnWhereNoTakeHasPictures(t *testing.T) {
 	dir := t.TempDir()
 	recordApart(t, dir, packaged(trackOf(1, 0, 0, 10), trackOf(1, media.Audio, 0, 40)))
