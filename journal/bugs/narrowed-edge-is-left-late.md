@@ -25,7 +25,7 @@ Once the edge is about to be left, viewers who lose over a quarter of their pack
 
 **Wrong guess.** We first spared the link only for viewers whose hand-over was planned. But no plan can be made while the calls fail.
 
-**What is left.** Most of those eight lose 11 to 15% each way. A call that loses a packet three times is given up after 1 s, and a lost SYN costs another second, so a stock client leaves late.
+**What is left.** About half of those eight lose 11 to 15% each way. A call that loses a packet three times is given up after 1 s, and a lost SYN costs another second, so a stock client leaves late.
 If that call carries a session which the edge has stopped sending, its viewer freezes for over 3 s. That fails about 2 of 100 seeds of `unwell-lossy` too. It needs a way for hand-overs that does not rest on one TCP connection.
 In the other seeds the backups take all sessions over before a viewer has reported any loss, or the keyframe is lost.
 
