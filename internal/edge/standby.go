@@ -46,7 +46,8 @@ func (e *Edge) statesPath() bool {
 func (e *Edge) Condition() backup.Condition {
 	now, seated, price := mono.Now(), e.roster.seated(), e.backedUp.price.Load()
 	viewers := seated.Viewers
-	condition := backup.Condition{Willing: !e.draining.Load(), Serving: e.FedWithin(now, feedLostAfter) && !e.reach.Doubted(now) && !e.standing.degraded()}
+	fit, doubted := e.FedWithin(now, feedLostAfter) && !e.standing.degraded(), e.reach.Doubted(now)
+	condition := backup.Condition{Willing: !e.draining.Load(), Serving: fit && !doubted, Untried: fit && doubted && e.reach.OnlyMissed()}
 	condition.Busy = e.control.decided().ProcessorBusy >= busyProcessor || e.control.decided().PathBusy >= busyPath && !e.statesPath()
 	if e.roomForMigration(price) == nil {
 		condition.Room = min(e.migrationLimit(), e.control.decided().RoomFor(true, seated, price).Viewers) - viewers

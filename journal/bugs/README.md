@@ -126,6 +126,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [A new container took a stopped packager's state directory](container-takes-another-roles-directory.md)
 - [After a split, one take hid what another had stored](overlapping-takes-hid-stored-time.md)
+- [Newcomers who cannot connect make a rolling restart end every stock session](blocked-newcomers-end-a-drains-sessions.md)
 - [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
 - [A node that has not met the fleet calls its answers whole](answers-call-themselves-whole.md)
 - [Lists of sessions lack those that are migrating](lists-lack-migrating-sessions.md)

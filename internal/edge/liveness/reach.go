@@ -63,6 +63,9 @@ func (r *Reach) Miss(now mono.Time) {
 	r.Lose(now)
 }
 
+// OnlyMissed reports whether none of the viewers who have been lost in a row had connected.
+func (r *Reach) OnlyMissed() bool { return r.unconnected.Load() >= r.lost.Load() }
+
 // Try notes that an offer has been granted.
 func (r *Reach) Try(now mono.Time) {
 	if r.Unconfirmed() {

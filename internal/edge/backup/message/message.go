@@ -69,6 +69,8 @@ type Condition struct {
 	AtOnce  int  `codec:",omitempty"` // for so many of them before any layer has been lowered
 	Lasting int  `codec:",omitempty"` // for so many of them after its own audience has grown; only in a fleet with many streams
 	Busy    bool `codec:",omitempty"` // its load could hold its calls up
+	// Untried stands in for Serving if only newcomers who never connected speak against that. The fault may be theirs, so it still takes sessions whose viewers it hears.
+	Untried bool `codec:",omitempty"`
 }
 
 // Renewal renews a pact, and some of its sessions' leases.

@@ -68,7 +68,7 @@ func (o *Owner) records(peers []*peer.Peer) (backups []*backupPeer) {
 // Publish lets shards see what has changed about a peer, and reports whether anything has.
 func (o *Owner) Publish(of *peer.Peer) (changed bool) {
 	p := o.backups[of.Index]
-	view := peerView{process: p.Process, usable: p.Fit(), rests: p.Rests(), serving: p.Condition.Serving, extends: p.Extends, silent: p.Silent(), far: p.Process != 0 && p.RoundTrip > budget.NearRoundTrip}
+	view := peerView{process: p.Process, usable: p.Fit(), rests: p.Rests(), serving: p.Condition.Serving || p.Condition.Untried, extends: p.Extends, silent: p.Silent(), far: p.Process != 0 && p.RoundTrip > budget.NearRoundTrip}
 	if t := p.pact; t != nil {
 		t.winnable.Store(p.CouldWin(t.arbiters))
 		t.hopeless.Store((p.Gone() || p.Process != t.id.Backup) && !t.panel.CouldElect(t.id, t.id.Owner))
