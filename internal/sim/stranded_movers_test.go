@@ -16,7 +16,7 @@ func init() {
 
 // newEdgeWithoutADoor has the doors out of reach as viewers are due to move. Those who have been asked play on, and the rest are not asked.
 func newEdgeWithoutADoor(w *world) {
-	crowd, began := w.seatBeforeNewEdges(2, 1, 36), now()
+	crowd, began := w.seatBeforeNewEdges(2, 1, 36, func(l *layout) { l.sound = *oneSeed%2 == 0 }), now()
 	time.Sleep(between(w, 12*time.Second, 23*time.Second))
 	w.step("viewers reach no door")
 	w.network.Lost = func(from, to *simnet.Machine) bool {

@@ -38,12 +38,13 @@ func (tx *Sender) StopAtKeyframe(overlaps bool) (hasAudio bool) {
 	return hasAudio
 }
 
-// PlayOn undoes StopAtKeyframe. Frames past the timestamp that do not carry it tell the viewer so.
+// PlayOn undoes StopAtKeyframe and BeforeEachFrame. Frames past the timestamp that do not carry it tell the viewer so.
 func (tx *Sender) PlayOn() {
 	tx.progress.stopping = false
 	tx.health.leaving.Store(false)
 	for i := range tx.streams {
 		s := &tx.streams[i]
+		s.beforeFrame = nil
 		s.frames.CancelHandOver()
 		if s.video.WithdrawHint(); s.sound != nil {
 			s.sound.track.WithdrawHint()
