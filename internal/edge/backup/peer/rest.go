@@ -40,9 +40,10 @@ func (p *Peer) prompt(roundTrip time.Duration) bool {
 }
 
 // LostPact notes that this edge has won a pact from the peer, given when that was opened.
-func (p *Peer) LostPact(now, openedAt mono.Time) {
+// The rest of an edge's only backup does not grow, since no other covers its sessions meanwhile.
+func (p *Peer) LostPact(now, openedAt mono.Time, only bool) {
 	r := &p.record
-	if now.Sub(r.failedAt) > budget.RestMemory {
+	if only || now.Sub(r.failedAt) > budget.RestMemory {
 		r.failures = 0
 	}
 	r.restUntil = openedAt.Add(budget.PactInterval)
