@@ -240,7 +240,8 @@ func (c *Candidate) ahead() wire.Ahead {
 func (c *Candidate) reference() trail.Reference {
 	t := c.tail
 	ref := trail.Reference{Aired: &t.Samples, FrameAt: t.FrameAt, Identity: t.Source.Priority, Limit: signal.MaxTrail, ConnectedAt: c.Source.SessionAt}
-	if t.Source.Opening == c.sampler.Opening && c.Source.SessionAt.Sub(t.Source.SessionAt) > trail.SettleTime {
+	alike := t.Source.Opening == c.sampler.Opening || t.Samples.OpenedLike(&c.sampler, t.Source.SessionAt)
+	if alike && c.Source.SessionAt.Sub(t.Source.SessionAt) > trail.SettleTime {
 		ref.Limit = trail.SettleTime
 	}
 	// A sender that follows the last one, and seems far later than it states, carries on with a loop.

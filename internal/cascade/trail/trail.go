@@ -33,6 +33,7 @@ const (
 type Sampler struct {
 	// Opening is the digest of the sender's first sample on its first layer, or of its audio if it offered no video.
 	Opening   int64
+	firsts    [media.VideoTracks]int64 // the same on each layer
 	lastAudio uint32
 }
 
@@ -57,6 +58,9 @@ func (s *Sampler) Digest(frame *media.Frame) (digest int64) {
 		if s.lastAudio, digest = sum, -1-int64(pair); sum == before || pair > math.MaxUint32/audioSampleRatio {
 			return 0
 		}
+	}
+	if frame.Track != media.Audio {
+		s.firsts[frame.Track] = cmp.Or(s.firsts[frame.Track], digest)
 	}
 	if frame.Track == 0 || frame.Alone {
 		s.Opening = cmp.Or(s.Opening, digest)
@@ -118,6 +122,15 @@ func (a *Aired) ChangeSender() {
 		maps.Copy(loop, a.samples)
 	}
 	*a = Aired{earlier: loop}
+}
+
+// OpenedLike reports whether the sender, which connected at the given time, opened with the frame that another did on any layer.
+// Their first layers can differ although both play one file, since a gateway's conversion gives other bytes each time.
+func (a *Aired) OpenedLike(other *Sampler, connectedAt mono.Time) bool {
+	return a.firstAt.Sub(connectedAt) < SettleTime && slices.ContainsFunc(other.firsts[:], func(digest int64) bool {
+		sample, aired := a.samples[digest]
+		return aired && sample.at.Sub(a.firstAt) < matchSlack
+	})
 }
 
 // BeganBefore reports whether the sender had a sample on air before the given time.
