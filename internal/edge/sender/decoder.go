@@ -18,7 +18,7 @@ func DecoderOf(offered *offer.Viewer, line int) (d cache.Decoder) {
 	}
 	// An offer can name H.265's Main 10 profile, but AV1's Main has both depths, and libwebrtc's own decoder only 8 bits.
 	// Our Go client hands the pictures to its program, and is the one that says that it takes empty repairs.
-	if h265, _ := offered.Video[line].Format(media.H265); !offered.Skips && !h265.Main10 {
+	if !offered.Skips && !offered.Video[line].Main10 {
 		d.Shallow |= media.CodecsOf(media.H265)
 	}
 	if !offered.Skips && d.Switches {

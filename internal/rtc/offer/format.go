@@ -10,16 +10,15 @@ import (
 	"spillway.example/spillway/internal/rtc/sdp"
 )
 
-// Format is one negotiated codec of a line.
+// Format is one negotiated codec of a line. Its exported fields go to a session's backups by their position.
 type Format struct {
 	Codec          media.Codec
 	PayloadType    uint8
 	RTXPayloadType uint8 // zero if repairs are plain resends
 	REDPayloadType uint8 // of redundant Opus (RFC 2198); zero unless a viewer takes it
 	Feedback       Feedback
-	// Main10, in H.265, says that the line offers that profile too.
-	Main10 bool
-	h265   h265Parameters // here it takes only padding
+	h265           h265Parameters // these two take only padding here
+	besideMain10   bool           // as in Line.Main10
 	// Smooth is the most pixels that a viewer has said it decodes smoothly, or zero if it has not.
 	Smooth uint32
 
@@ -109,7 +108,7 @@ func carried(s sdp.Section) []offered {
 			ok = cmp.Or(parameter(entry.parameters, "profile"), "0") == "0" // Main, which has 4:2:0
 		case media.H265:
 			format.h265, ok = parseH265(entry.parameters)
-			format.Main10 = main10
+			format.besideMain10 = main10
 		case media.Opus:
 			format.RTXPayloadType = 0
 		}

@@ -42,10 +42,13 @@ type Line struct {
 	Newer []Format
 	// Orientation is a header extension id too.
 	Orientation uint8
+	// Main10 says that it offers that profile of H.265.
+	Main10 bool
 }
 
 func newLine(formats []Format) (l Line) {
 	for _, format := range formats {
+		l.Main10 = l.Main10 || format.besideMain10
 		if format.Codec.Newer() {
 			l.Newer = append(l.Newer, format)
 		} else {
