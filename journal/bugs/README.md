@@ -38,6 +38,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
+- [Export failed while a late segment outlasted a lifecycle rule](late-segment-outlasts-a-rule.md)
 - [An edge with a poor link is left late](narrowed-edge-is-left-late.md)
 - [Late calls freeze healthy edges, again and again](late-calls-freeze-healthy-edges.md)
 - [An edge gives up a healthy session before its viewer has another](a-move-by-choice-leaves-viewers-dark.md)

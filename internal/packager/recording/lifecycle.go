@@ -117,7 +117,7 @@ func (r *Recording) findLost(ctx context.Context, deleted map[string]bool) (map[
 func (c *copies) lostSegments() map[string]bool { return cmp.Or(c, new(copies)).lost }
 
 // countDeleted returns how many of a rendition's first segments have gone, given how many had. A listing would take a request for each thousand
-// objects. This takes one or two if none has gone, and its steps begin small, so that a lone missing file hides no others.
+// objects. This takes one or two if none has gone, and its steps begin small, so that a lone missing file hides none beyond raggedStart.
 func (p place) countDeleted(ctx context.Context, segments []stored, from int) (count int, err error) {
 	isLeft := func(i int) (left bool) {
 		if err == nil {
@@ -131,12 +131,22 @@ func (p place) countDeleted(ctx context.Context, segments []stored, from int) (c
 	if from > 0 && isLeft(from-1) { // they have been restored
 		from = 0
 	}
-	to := from
-	for step := 1; to < len(segments) && !isLeft(to); step *= 2 {
-		from, to = to+1, min(to+step, len(segments))
+	for passed := media.Position(0); ; from++ {
+		to := from
+		for step := 1; to < len(segments) && !isLeft(to); step *= 2 {
+			from, to = to+1, min(to+step, len(segments))
+		}
+		if count = from + sort.Search(to-from, func(i int) bool { return isLeft(from + i) }); count == 0 {
+			return 0, err
+		}
+		// What a packager has uploaded late, after a crash, outlasts the segments that follow it.
+		for from = count; from < len(segments) && passed < raggedStart && isLeft(from); from++ {
+			passed += segments[from].framesEnd() - segments[from].start
+		}
+		if from >= len(segments) || passed >= raggedStart {
+			return count, err
+		}
 	}
-	count = from + sort.Search(to-from, func(i int) bool { return isLeft(from + i) })
-	return count, err
 }
 
 // has looks in the spool first, since a file leaves that only once the store has it.

@@ -1,0 +1,17 @@
+# Export failed while a late segment outlasted a lifecycle rule
+
+State: partly fixed
+
+Found by: a model tester of new fixes, on real processes (takes-7). Release 0.8.0 has it too.
+
+**How it showed.** One of two packagers was killed, and uploaded its last segments 9 s late. Once a rule had deleted the segments around those, `export` failed with "file does not exist" until they had gone too.
+
+**Cause.** `countDeleted` took the deleted segments for a prefix of the recording, so the late one ended its search.
+
+**Fix.** Once a rule has deleted anything, the search looks through the next 30 s too, and goes on from any segment that has gone there.
+
+**Cost.** Up to 30 s that are older than a deleted segment count as deleted. A recording that a rule has begun on takes about 30 more requests for each rendition, once a minute while it is replayed.
+
+**What remains.** Late segments that come to 30 s, or that begin the recording, still make an export fail until the rule has taken them. A listing of the folder would find them all, but there was no time to try that.
+
+**Tests.** `TestALateUploadThatOutlastsARuleIsPassedOver` passes. `TestALateUploadOfARecordingsStartIsPassedOver` is expected to fail.
