@@ -43,3 +43,7 @@ Every flaw now has its kind: 4 holes, 27 broken chains and 1 damaged frame, all 
 | 262 | They had no video for the rest of the run. About 160 were of the eight edges that fell silent, and 69 of one edge that no fault had struck | Ours |
 
 The rows overlap a little, and do not cover everybody. No change was run by itself at this size. The records of the bugs give what each gained in the simulation.
+
+## A second question, written before its run
+
+The first run had 340,000 viewers, and the pacts have changed since: an owner goes on when the winner of its pact lacks the session, and a new sender is told once for each pact. Does 81286ced hold with all 400,000, and have the origin's gap and the viewers who stayed dark shrunk? It runs once, with seed 1, under the same rules.
