@@ -47,3 +47,33 @@ The rows overlap a little, and do not cover everybody. No change was run by itse
 ## A second question, written before its run
 
 The first run had 340,000 viewers, and the pacts have changed since: an owner goes on when the winner of its pact lacks the session, and a new sender is told once for each pact. Does 81286ced hold with all 400,000, and have the origin's gap and the viewers who stayed dark shrunk? It runs once, with seed 1, under the same rules.
+
+### The answer
+
+**It holds with 400,000, and is 97.49% clean where 99% is needed.** The machines were again of family 25, but quieter: `fit` left out 4 of 131. Five shards lagged by 325 to 433 ms, so this run is void too. The hosts differed, so the two runs do not show what the changes gained.
+
+| | The first run | 81286ced | Limit |
+|---|---|---|---|
+| Viewers; edges | 340,000; 68 | 400,000; 80 | |
+| Clean | 91.78% | 97.49% | 99% |
+| Not clean: froze; low bitrate; others | 25,458; 2,415; 60 | 7,419; 2,615; 23 | |
+| Refused | 0 | 0 | |
+| Viewers who left a healthy edge | 0.50% | 0.55% | 0.1% |
+| Most offers in a second, after the last arrival | 1,340 | 1,729 | |
+| The most sessions that one edge backed up, over the mean | 1.28 | 1.20 | 1.5 |
+| Keyframe requests at the senders | 29 | 23 | 60 |
+| Gap when an edge dies, p99 | 3.09 s | 3.03 s | 2.5 s |
+| Gap when the origin dies, p99 | 1.80 s | 1.17 s | |
+| Gaps of over 1 s at the origin's death | 83,133 | 11,684 | |
+| First frame in the surge, p99 | 1.23 s | 0.90 s | 1 s |
+| Violations of P1; P2 | 32; 0 | 118; 0 | |
+| Violations of P4; P5; P6; P7 | 92; 227; 4,572; 66 | 0; 20; 4; 5 | |
+
+The flaws were 7 holes, 109 broken chains and 2 damaged frames, all on witnesses' wires. Again none was at a decoder, and none was a repeat or a reused index. The judge cannot yet tell a network's loss from an edge's, so they count as the edges'.
+
+What stands between this and a pass:
+
+- **A dead edge's viewers wait too long.** The p99 of 3.0 s is against 1.9 s in 1483a7da. The long term is the likely cause, and that was not traced in these records.
+- **3,125 viewers froze within one session,** on many edges, and 2,123 had a second gap at the origin's death.
+- **2,615 had too low a bitrate,** and 0.55% left a healthy edge. Neither was traced.
+- **212 had no video for the rest of the run.** The judge excuses 192 that no surviving backup covered. The other 20 break P5.

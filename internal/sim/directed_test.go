@@ -16,7 +16,6 @@ func init() {
 		play   func(*world)
 		reason string
 	}{
-		"a-deep-queue-keeps-collapsing":          {pathNarrowsBehindADeepQueue, `still froze`},
 		"a-paused-edge-costs-more-audio":         {edgeIsPaused, `lost audio`},
 		"a-cut-backup-aborts-a-migrated-session": {backupIsCutAsAnEdgeDiesInAHandshake, `no consent check was answered`},
 		"a-keyframe-follows-a-death":             {edgeDiesJustBeforeAKeyframe, `had no video`},
@@ -27,6 +26,7 @@ func init() {
 		schedules[name] = schedule{bug.play, 0}
 		knownIssues[name] = knownIssue{name, bug.reason, 1, 10}
 	}
+	provoke("a-deep-queue-keeps-collapsing", pathNarrowsBehindADeepQueue, `still froze|a long gap without a reason`, 120)
 	provoke("an-unproven-path-refuses-migrations", edgeDiesBesideAnUnprovenPath, `asked again`, 150)
 	schedules["interim-keyframes-are-lost"] = schedule{keyframesAreLostInTheInterim, 6}
 }

@@ -72,6 +72,8 @@ On eight hard seeds, slowing down as soon as reports showed a shared queue of 25
 Behind a short queue, a narrowing can cost two keyframes, so that some viewers freeze for over 3 s.
 Since [cuts judge the lowest layers by their true size](short-queue-sheds-viewers-who-fit.md), 6 of 60 seeds show that, so its expected failure has [a schedule of its own](../steady-seeds.md#searches-for-known-issues).
 
+Since a deep queue is drained at once, viewers still freeze 15 s after the narrowing in 1 of 60 seeds, and 4 of those 60 have a gap of over 3 s. The expected failure searched 10 seeds for the first, and now searches 120 for either.
+
 **Tests.** The schedule `narrows-deep`, and `backlog_test.go`, `cut_test.go` and `surcharge_test.go`. `TestKnownIssues/a-deep-queue-keeps-collapsing` and `a-narrowing-costs-two-keyframes` are expected to fail.
 
 **Review.** A model reviewer who did not write the change checked the wider search of `a-narrowing-costs-two-keyframes`. Its schedule and verdict are the same, and f187c207 did not have it.
