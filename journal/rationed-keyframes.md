@@ -8,7 +8,7 @@
 
 | Viewer | Asks |
 |---|---|
-| It has no picture, or its layer has stopped | At once |
+| It has no picture, its layer has stopped, or it has lost the keyframe that it waited for | At once |
 | Its last session still plays | Not at all, unless the keyframe is overdue |
 | Any other | After four groups of one length, and only from 0.6 s into a group until 0.8 s before its end |
 
@@ -41,6 +41,17 @@ All freezes after the last failover in that run were at viewers who had migrated
 | Without the ration | 6 and 6 | 2.08 and 2.01% | 38 and 31 |
 | With it | 2 and 1 | 2.19 and 1.96% | 23 and 28 |
 
-So no cost showed on lossy links. Repairs mend nearly all of their losses, and that run had few requests to ration. A viewer who does need a keyframe waits up to 2 s, where it waited a round trip if the gate was open.
+So no cost showed on such links. Repairs mend nearly all of their losses, and that run had few requests to ration. A viewer who does need a keyframe waits up to 2 s, where it waited a round trip if the gate was open.
+
+At 45% loss the ration did cost, because the keyframe that a viewer waits for is often lost too. These are stalls of over 3 s in 600 runs of the sender's model, with and without a side stream.
+
+| Who needs no ration | Stalls |
+|---|---|
+| Everybody | 10 |
+| A viewer who has kept asking for 2.1 s | 30 |
+| For 1.2 s. But most viewers who lose a frame early in a group would then ask late in it, which is worst for movers | 11 |
+| A viewer who asks again just after the keyframe that it waited for. This was chosen | 7 |
+
+A large audience with many such links can therefore still keep the request spent. The figures above were measured before this exception.
 
 **Not done.** Where keyframes are rarer, a move for balance still asks for one, since it could otherwise never be made.

@@ -20,6 +20,8 @@ const (
 	// It goes from routineFrom into a group until the next keyframe is dueAnyway. With a sender that keeps
 	// its beat, a viewer who fails over at any later moment then waits for no more than 1.4 s.
 	routineFrom, dueAnyway = 6 * media.Second / 10, 8 * media.Second / 10
+	// A viewer who lacks a keyframe asks at least once in asksEvery, and shows within retryWithin that it has lost the one that it got.
+	asksEvery, retryWithin = 600 * time.Millisecond, 1300 * time.Millisecond
 	// freshenWithin is how soon after a frame a request may go that only shortens a viewer's catching up.
 	freshenWithin = 500 * time.Millisecond
 )
@@ -58,7 +60,7 @@ func (c *Cursor) waitsForBeat(now mono.Time, layer *Track) bool {
 	case c.track == nil:
 		return !c.begun && c.seen.Age == media.StillPlaying // its last session goes on until then
 	default:
-		return (!rationed || c.store.Troubled.Load()) && c.track.Running(now)
+		return (!rationed && !c.asksInVain(now) || c.store.Troubled.Load()) && c.track.Running(now)
 	}
 }
 
@@ -69,7 +71,10 @@ func (c *Cursor) KeyframeAtHand() bool {
 }
 
 // Lose notes that the viewer has asked for a keyframe.
-func (c *Cursor) Lose() { c.lost = true }
+func (c *Cursor) Lose(now mono.Time) { c.lost, c.askedAt = true, now }
+
+// asksInVain reports whether the viewer asks although it has been sent a keyframe since it last did. It has lost that too, and has no picture, just as a mover has none.
+func (c *Cursor) asksInVain(now mono.Time) bool { return c.lost && now < c.retryUntil }
 
 // LostLayer returns the layer on which to pass that request on, once its turn has come. Otherwise it returns nil.
 func (c *Cursor) LostLayer(now mono.Time) *Track {

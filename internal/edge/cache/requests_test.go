@@ -7,7 +7,7 @@ import (
 	"spillway.example/spillway/internal/media"
 )
 
-// The viewer asks in every frame, and the sender answers at once and keeps its beat.
+// Another viewer asks in every frame, and the sender answers at once and keeps its beat.
 func TestRoutineRequestsGetOnlyARationWhereKeyframesAreFrequent(t *testing.T) {
 	const period = 100
 	layer := &layerPlan{period: period}
@@ -17,7 +17,8 @@ func TestRoutineRequestsGetOnlyARationWhereKeyframesAreFrequent(t *testing.T) {
 	w.aim(0)
 	requests := 0
 	for s.frame < 32*period {
-		if w.Lose(); w.KeyframeRequest(s.now) != nil {
+		w.retryUntil = 0
+		if w.Lose(s.now); w.KeyframeRequest(s.now) != nil {
 			if requests++; s.frame%period < period*3/10 || s.frame%period > period*6/10 {
 				t.Errorf("it asked %v into a group", time.Duration(s.frame%period)*frameTime)
 			}
@@ -35,7 +36,7 @@ func TestALostPictureIsAskedForOnceAndAtOnceWhereKeyframesAreRare(t *testing.T) 
 	s := newShow(t, &layerPlan{period: 200})
 	w := s.join(nil)
 	s.run(410, w)
-	if w.Lose(); w.LostLayer(s.now) == nil || w.LostLayer(s.now) != nil {
+	if w.Lose(s.now); w.LostLayer(s.now) == nil || w.LostLayer(s.now) != nil {
 		t.Error("it did not ask once")
 	}
 }
@@ -47,7 +48,7 @@ func TestARequestThatWaitsIsMadeIfTheKeyframeDoesNotCome(t *testing.T) {
 	s.run(290, w)
 	w.aim(0)
 	layer.period = 1000
-	for w.Lose(); w.KeyframeRequest(s.now) == nil && s.frame < 400; {
+	for w.Lose(s.now); w.KeyframeRequest(s.now) == nil && s.frame < 400; {
 		s.run(1, w)
 	}
 	if s.frame < 300 || s.frame > 310 {
@@ -84,5 +85,18 @@ func TestAChangeAmidFrequentKeyframesAsksOnlyWellClearOfBoth(t *testing.T) {
 	}
 	if since := time.Duration(s.frame-200) * frameTime; since < routineFrom.Duration() || since > 700*time.Millisecond {
 		t.Errorf("it asked %v after the last keyframe", since)
+	}
+}
+
+func TestAViewerWhoLosesTheKeyframeThatItWaitedForNeedsNoRation(t *testing.T) {
+	s := newShow(t, &layerPlan{period: 50})
+	w := s.join(nil)
+	s.run(110, w)
+	w.aim(0)
+	for w.Lose(s.now); w.KeyframeRequest(s.now) == nil && s.frame < 400; w.Lose(s.now) {
+		s.run(1, w)
+	}
+	if s.frame < 150 || s.frame > 152 {
+		t.Errorf("it asked at frame %d, and the keyframe was frame 150", s.frame)
 	}
 }
