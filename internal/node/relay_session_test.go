@@ -31,3 +31,28 @@ func TestADoorKnowsThatARelayedSessionHasEndedOnlyFromItsEdge(t *testing.T) {
 		c.eventually("the revoked session has ended", func() bool { return door.door.SessionEnded(session) })
 	})
 }
+
+func TestARevokedViewersPassEndsAlthoughOneOfItsBackupsIsGone(t *testing.T) {
+	t.Parallel()
+	const reason = "the revoked session still counts"
+	if testkit.ExpectFailure(t, reason) {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		door := c.add("origin", "origin", func(c *Config) { c.StateDir = t.TempDir() })
+		c.add("one", "edge")
+		c.add("two", "edge")
+		c.publish(door, "game", 0)
+		backup := c.add("three", "edge")
+		time.Sleep(5 * time.Second)
+		var location firstLocation
+		c.play(c.watchOn(c.tokenFor("eve", token.Watch), door, "/whep/cup/game?edge=one", &location), time.Second)
+		backup.Close()
+		time.Sleep(5 * time.Second)
+		_, _ = status.Client{URL: door.adminURL()}.Revoke(c.Context(), status.RevocationRequest{Holders: []string{"eve"}})
+		if time.Sleep(30 * time.Second); !door.door.SessionEnded(strings.TrimPrefix(*location.path.Load(), "/session/")) {
+			t.Error(reason)
+		}
+	})
+}

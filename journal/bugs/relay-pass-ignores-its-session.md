@@ -2,7 +2,7 @@
 
 Ids: S10
 
-State: fixed
+State: partly fixed
 
 Found by: a model, reading the code against RFC 8656
 
@@ -17,3 +17,6 @@ Found by: a model, reading the code against RFC 8656
 **Limits.** After the last step of a rotation, a client needs a new offer for a new relay. A pass keeps the addresses of its answer. The reply to an ICE restart names the same backups, so those differ only if a backup has come back with another address for media. That backup is then out of the relay's reach.
 
 **Tests.** `TestAPassLastsAsLongAsItsSession` and `TestARelayOutlastsItsSecret` in `control/turnrelay`.
+
+**Open.** A model tester of this fix (terms-5) revoked a viewer after one of its backups had been retired or killed. Its pass still opened a relay 32 s later, in 3 runs of 3. `SessionEnded` needs a "no" from every edge, even a drained one, and a pass no longer expires by itself.
+Counting a drained edge as a "no", and granting a relay after a day only on a "yes", were not tried. `TestARevokedViewersPassEndsAlthoughOneOfItsBackupsIsGone` is expected to fail.
