@@ -4,11 +4,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
+- [Fetching one stream's backlog freezes the viewers of others](a-backlog-freezes-watched-streams.md)
+- [A line that waits for room costs its viewer every stream at a failover](a-held-line-costs-a-mover-its-stream.md)
 - [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
-- [A file that a gateway adds H.264 to stays off the air when it is sent again](a-replayed-file-with-h264-beside-stays-off-air.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
 - [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
+- [Edges stay with their last relay while its link is too narrow](edges-stay-with-a-narrow-last-relay.md)
 - [Revoked holders get in while no running node has the list](every-list-is-lost.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
@@ -38,12 +40,9 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
-- [Export failed while a late segment outlasted a lifecycle rule](late-segment-outlasts-a-rule.md)
-- [An edge with a poor link is left late](narrowed-edge-is-left-late.md)
-- [Late calls freeze healthy edges, again and again](late-calls-freeze-healthy-edges.md)
-- [An edge gives up a healthy session before its viewer has another](a-move-by-choice-leaves-viewers-dark.md)
 - [A zone that is cut off loses its pacts with the others](a-cut-off-zone-loses-its-pacts.md)
 - [A far backup's call was given up too soon, which left its sessions uncovered](a-far-call-is-given-up-too-soon.md)
+- [An edge gives up a healthy session before its viewer has another](a-move-by-choice-leaves-viewers-dark.md)
 - [An edge that had won an appeal repeated its backup's frames](an-appeal-repeats-a-backups-frames.md)
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
@@ -75,16 +74,20 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
 - [A kickoff at an edge with a few viewers was refused for some seconds](kickoff-refused.md)
 - [A zone that fails over across a long, lossy link runs over 1 s behind live](late-after-a-far-failover.md)
+- [Late calls freeze healthy edges, again and again](late-calls-freeze-healthy-edges.md)
 - [A browser may stand or stay black after an unlucky start](late-first-frames.md)
+- [Export failed while a late segment outlasted a lifecycle rule](late-segment-outlasts-a-rule.md)
 - [Two encoders whose video came after their audio repeated frames across a cut](late-video-repeats-across-a-cut.md)
 - [Whoever used a leaked secret at a link port can seal tickets after the rotation](leaked-secret-keeps-seals.md)
 - [Stock HLS players freeze when a layer or the audio stops](live-rendition-stops.md)
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
+- [A token's `max_layer` ranked whatever layers were in sight](max-layer-ranked-what-was-in-sight.md)
 - [A viewer is moved again before its slow side stream has resumed](moved-again-before-a-slow-keyframe.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
+- [An edge with a poor link is left late](narrowed-edge-is-left-late.md)
 - [Chromium's own player cannot join a new stream](native-player-cannot-join-a-new-stream.md)
 - [Chromium's own player often cannot join if keyframes are 4 s or more apart](native-player-cannot-join-long-groups.md)
 - [Chromium's own player goes back to where it joined after a break](native-player-goes-back-after-a-pause.md)
@@ -97,6 +100,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
 - [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
+- [A relay's pass did not follow its session](relay-pass-ignores-its-session.md)
 - [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [A fleet with 2,000 streams did not recover from saturated cores](saturated-tournament-does-not-recover.md)
@@ -125,30 +129,20 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Fixed
 
-- [A new container took a stopped packager's state directory](container-takes-another-roles-directory.md)
-- [After a split, one take hid what another had stored](overlapping-takes-hid-stored-time.md)
-- [Newcomers who cannot connect make a rolling restart end every stock session](blocked-newcomers-end-a-drains-sessions.md)
-- [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
-- [A node that has not met the fleet calls its answers whole](answers-call-themselves-whole.md)
-- [Lists of sessions lack those that are migrating](lists-lack-migrating-sessions.md)
 - [A filter that is empty or undecodable lists everybody](a-bad-filter-lists-everybody.md)
-- [A storm of keyframe requests freezes whole edges](a-keyframe-request-counts-as-a-freeze.md)
-- [A loss that all viewers share lowers hundreds of them for 20 s](a-shared-loss-lowers-groups.md)
-- [Busy edges are emptied onto other busy edges](busy-edges-empty-onto-each-other.md)
-- [A replay with from= lacked a lower layer's first seconds](clip-of-a-lower-layer-begins-late.md)
-- [One stretch was listed as two holes](one-stretch-is-two-holes.md)
-- [Keyframes stayed large after a takeover with a trail](trail-kept-keyframes-large.md)
-- [Two stuttering edges are both emptied, where only one may be](two-stuttering-edges-both-leave.md)
 - [A sender's break counts as recorded time](a-break-counts-as-recorded.md)
+- [A crowd that asked again kept the fleet down, and was sent to the tree](a-crowd-that-asks-again-keeps-the-fleet-down.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)
 - [A drain stops stock browser players for 16 s](a-drain-stops-stock-players-for-16-s.md)
 - [A forged alert can hide a goodbye](a-forged-alert-can-hide-a-goodbye.md)
 - [Both of a gateway's sessions end up at one origin](a-gateways-sessions-share-an-origin.md)
 - [SIGHUP or SIGUSR1 ends an edge's covered sessions](a-hang-up-ends-covered-sessions.md)
 - [A heavy feed starved a crowded edge](a-heavy-feed-starves-a-crowded-edge.md)
+- [A storm of keyframe requests freezes whole edges](a-keyframe-request-counts-as-a-freeze.md)
 - [After an edge's death, lines lack the first frame and layer seconds](a-line-lacks-its-first-frame.md)
 - [No backup covers the sessions of a zone that is lost whole](a-lost-zone-is-not-covered.md)
 - [Some of a lost zone's viewers miss the standby sender's first keyframe](a-lost-zone-misses-the-first-keyframe.md)
+- [A field that was moved stopped migrations between releases](a-moved-field-stopped-migrations-between-releases.md)
 - [A rush at an empty edge sets its pace to zero, and a shard spins](a-pace-of-zero-spins-a-shard.md)
 - [A packager that misses a change of sender lists gaps where another has segments](a-packager-lists-gaps-for-what-it-missed.md)
 - [A surge that was over kept a sixth of a stated link idle](a-past-surge-keeps-a-stated-link-idle.md)
@@ -156,10 +150,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer whose video is paused could never end a probation](a-paused-viewer-never-ends-a-probation.md)
 - [An edge that has all streams again hands its viewers to a backup that lacks one](a-plan-outlives-its-lack.md)
 - [A replaced sender returns on its old session](a-replaced-sender-returns-on-its-old-session.md)
+- [A file that a gateway adds H.264 to stays off the air when it is sent again](a-replayed-file-with-h264-beside-stays-off-air.md)
 - [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)
 - [A return from a replay takes a failover seat](a-return-from-a-replay-takes-a-failover-seat.md)
 - [A page that returns to a stream repeats its pictures and messages](a-return-repeats-pictures-and-messages.md)
 - [A few viewers of a full edge freeze when its backup returns](a-returning-backup-costs-a-full-edge-frames.md)
+- [A loss that all viewers share lowers hundreds of them for 20 s](a-shared-loss-lowers-groups.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A slow retry displaces a newer sender](a-slow-retry-displaces-a-newer-sender.md)
 - [A loss on the uplink moves a stock player to another codec for good](a-stock-player-is-moved-to-another-codec.md)
@@ -169,9 +165,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A setting that was added to the watch page's fragment did nothing](added-setting-needs-a-reload.md)
 - [The admin commands fail inside a pod](admin-address-in-brackets.md)
 - [Alerts missed a first burst, and a standby's setting](alerts-that-miss.md)
-- [One stream that a client cannot decode stops its others for good](an-undecodable-stream-stops-the-others.md)
 - [A passing shortage ended stock players' sessions for good](an-estimate-ends-stock-players.md)
+- [One stream that a client cannot decode stops its others for good](an-undecodable-stream-stops-the-others.md)
 - [A Kubernetes update takes the standby's origin too soon](an-update-outruns-ffmpeg.md)
+- [A node that has not met the fleet calls its answers whole](answers-call-themselves-whole.md)
 - [Five answers differed from the manual](answers-differed-from-the-manual.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
 - [The player's API took no account of a replay](api-ignores-a-replay.md)
@@ -197,11 +194,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A primary without a whole frame held a good standby back](bidder-without-frames.md)
 - [A rise of the bitrate froze most viewers of a full link](bitrate-rises.md)
 - [A stream with no picture became the main one at every new session](blank-main-picture.md)
+- [Newcomers who cannot connect make a rolling restart end every stock session](blocked-newcomers-end-a-drains-sessions.md)
 - [After two blocked viewers, an edge granted a crowd more sessions than it had seats](blocked-viewers-mislead-doors.md)
 - [A sender came and went unreported while an origin was silent](brief-sender-has-no-webhook.md)
 - [A bucket's URL with one slash records to a local folder](bucket-with-one-slash.md)
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
+- [Busy edges are emptied onto other busy edges](busy-edges-empty-onto-each-other.md)
 - [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
 - [The Varnish rules refuse a Bearer token](cache-drops-bearer-tokens.md)
 - [A replay opens the lesser of two recordings, or denies that there is one](cache-offers-the-lesser-recording.md)
@@ -218,6 +217,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A choice that was made just before an edge failed was lost](choice-lost-as-an-edge-fails.md)
 - [What a seated viewer added passed neither admission nor the ledger](choices-pass-no-ledger.md)
 - [A clip begins on the lowest layer](clip-begins-on-the-lowest-layer.md)
+- [A replay with from= lacked a lower layer's first seconds](clip-of-a-lower-layer-begins-late.md)
 - [Closing a segment races with a playlist](closing-a-segment-races-with-a-playlist.md)
 - [A viewer got no reason when its stream turned to a codec that it lacked](codec-turns.md)
 - [All commentaries play at once while their stream is away](commentaries-without-their-stream.md)
@@ -227,11 +227,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A connected sender's long break takes its full time](connected-senders-break-takes-time.md)
 - [The bound on connections drops HLS viewers who are being served](connection-bound-drops-hls-viewers.md)
 - [A door closed a connection under its client's next request](connection-closed-early.md)
+- [A new container took a stopped packager's state directory](container-takes-another-roles-directory.md)
 - [The player's controls did not fit a phone](controls-overflow-a-phone.md)
 - [A conversion that was made smaller stayed so](conversion-stays-small.md)
 - [A folder with several takes that is copied back loses what came meanwhile](copied-back-folder-counts-takes-apart.md)
 - [Another packager's retention came with its files](copied-retention-hides-a-recording.md)
 - [One corrupt SPS led every later keyframe](corrupt-sps-kept.md)
+- [An edge that changed its relay was counted twice, and spread its stream](counted-at-two-relays.md)
 - [A crowd doubles on a path that its requests fill](crowd-doubles-beside-its-requests.md)
 - [An edge that was only crowded emptied itself onto peers that were nearly full](crowded-edge-is-emptied.md)
 - [With a spare origin, one cut link left an edge's viewers dark](cut-beside-a-spare-origin.md)
@@ -330,8 +332,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Filler on a still picture closed the session](filler-closes-session.md)
 - [The fleet page's filter of broadcasts misleads](filter-of-broadcasts.md)
 - [Firefox connects without checking its backups, and so cannot migrate](firefox-connects-before-it-checks-a-backup.md)
+- [A door could stop ordering its first certificate](first-certificate-given-up.md)
 - [The first entry of a take changes after it was listed](first-entry-of-a-take-changes.md)
 - [When a link narrowed, the first limit silenced a few viewers](first-limit-silences-a-few.md)
+- [Most flaws of a large run had no kind](flaws-without-a-kind.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
 - [The test of a connection's memory counted some of its own clients](footprint-test-counted-clients.md)
@@ -388,11 +392,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Appending a name joined it to the last](joined-names.md)
 - [A viewer who joined late in a long group lost it while catching up](joiner-loses-a-long-group.md)
 - [Joins wait too long at a core that is full](joins-at-a-slow-core.md)
+- [After a zone's loss nobody could be revoked](keepers-of-revocations-in-one-zone.md)
 - [A key with an empty certificate served plain HTTP in silence](key-without-certificate.md)
 - [The keyframe that would end a standstill was not repaired](keyframe-after-a-lost-one-is-forgone.md)
 - [A keyframe that both connections waited for was shown by neither](keyframe-lost-between-connections.md)
 - [An edge that is cut from its viewers uses up their next keyframe](keyframe-sent-into-a-cut.md)
 - [Many keyframes at once overflowed an origin's socket](keyframes-overflow-an-origins-socket.md)
+- [A site's keys in force differed from those that it published](keys-in-force-were-not-the-published-ones.md)
 - [The lab passed a run in which nobody got any sound](lab-ignores-missing-sound.md)
 - [The lab passed runs that had not done or measured what was asked](lab-passes-wrongly.md)
 - [A ladder dropped captions](ladder-dropped-captions.md)
@@ -438,11 +444,13 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A listener lost its sound whenever another stream went live](listener-cut-by-new-stream.md)
 - [A listener stays at an interim edge](listener-stays-in-the-interim.md)
 - [An edge that lacked a stream answered for the whole fleet](lists-ignored-doubt.md)
+- [Lists of sessions lack those that are migrating](lists-lack-migrating-sessions.md)
 - [A live stream was unlisted while an edge had no frame of it](lists-lacked-streams-between-frames.md)
 - [The edges' health made every load hint longer](load-hints-grew.md)
 - [A viewer who came back at its turn was told "queued" again, with nobody ahead](lone-viewer-is-queued-again.md)
 - [A nearly empty edge that stopped hearing its viewers kept them for 7 s](lone-viewer-on-a-deaf-edge.md)
 - [A long break within a group of pictures](long-break-within-a-group.md)
+- [One long entry hung a request to revoke](long-entry-hangs-a-revocation.md)
 - [In a long group, a newcomer got `not-live`, or a session without a picture](long-groups.md)
 - [A node that returned read the whole list again](long-list-sent-whole.md)
 - [After an outage of over 32,768 packets the picture never came back](long-outage.md)
@@ -532,6 +540,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A zone's only other edge drops sessions that would fit it 2 s later](one-neighbour-drops-sessions.md)
 - [One seed of the simulation gave two different runs](one-seed-two-runs.md)
 - [A sender that marks each slice went from one slice to several](one-slice-proves-nothing.md)
+- [One stretch was listed as two holes](one-stretch-is-two-holes.md)
 - [One track's timestamps, or one legal message, restarted or ended a feed](one-track-restarted-a-feed.md)
 - [One origin's bad uplink made the whole fleet unfed](one-uplink-starves-all.md)
 - [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
@@ -550,6 +559,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A short outage ended the session of an encoder that seldom sends its sets](outage-doubts-parameter-sets.md)
 - [An outage of all origins was reported as a takeover](outage-of-all-origins-has-no-end.md)
 - [An outage was taken for the end of a picture](outage-taken-for-end-of-picture.md)
+- [After a split, one take hid what another had stored](overlapping-takes-hid-stored-time.md)
 - [Overload on a starved machine broke P1 at a witness](overload-on-a-starved-machine.md)
 - [A sender whose packets overtook each other was asked for a fifth of them again](overtaken-packets.md)
 - [A newcomer's own outage had its handshake aborted](own-outage-aborts-a-handshake.md)
@@ -608,7 +618,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Refused offers over HTTP/2 evicted good requests](refused-http2-bodies.md)
 - [An empty edge said `full` to those who waited for the start](refused-offers-book-the-path.md)
 - [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
-- [A relay's pass did not follow its session](relay-pass-ignores-its-session.md)
 - [A restarted relay was ready before it had its children's streams](relay-ready-before-its-streams.md)
 - [A relayed path was shown as UDP](relayed-path-is-shown-as-udp.md)
 - [The renditions of a replay or an export begin and stop apart](renditions-of-a-replay-begin-apart.md)
@@ -714,6 +723,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The lab woke a slowed node that it had just paused](slowed-node-escapes-a-pause.md)
 - [A path that had become seconds slower was taken for live after half a minute](slower-path-forgotten.md)
 - [An audience of under 50 overfills a path that is not stated](small-audience-overfills-its-path.md)
+- [A healthy edge with a handful of viewers is found degraded](small-edge-degraded-by-chance.md)
 - [A small jump of both tracks left audio and video out of step](small-jump-parts-the-tracks.md)
 - [A Go viewer dropped sound alone after a restart with a slow clock](sound-after-slow-restart.md)
 - [Two drains in a row cost a stream with sound a whole group](sound-passes-the-picture.md)
@@ -771,10 +781,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A ticket needed no playing, and can be passed on](ticket-passed-on.md)
 - [The ticket of a viewer that never played passed an edge's line](ticket-passes-a-line.md)
 - [With many streams, a new publication's timeline began in the past](timeline-from-a-stale-record.md)
+- [A site's keys admitted tokens that were meant for anybody](tokens-for-anybody.md)
 - [Restarts and pauses erase the audience's totals](totals-have-one-copy.md)
 - [Busy nodes took their links for full](tournament-collapses-at-full-size.md)
 - [Two pages that passed on one remote track were taken for the same sender](track-id-is-no-proof.md)
 - [A gateway's own two sessions skipped a trail](trail-between-twins.md)
+- [Keyframes stayed large after a takeover with a trail](trail-kept-keyframes-large.md)
 - [A standby that trails unseen repeats pictures](trailing-connection.md)
 - [A turned camera froze](turned-camera-freezes.md)
 - [A sender stays in turns although the fleet is whole](turns-without-a-split.md)
@@ -784,6 +796,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Two home edges that fail together overfilled the third](two-home-edges-fail.md)
 - [Two origins with one name both took senders, and edges got only one's streams](two-origins-with-one-name.md)
 - [A viewer who is being handed over gets frames from two edges](two-sessions-send-the-same-frames.md)
+- [Two stuttering edges are both emptied, where only one may be](two-stuttering-edges-both-leave.md)
 - [Positions were trusted across timelines](two-timelines.md)
 - [A sender without a priority showed pictures twice as it took over](two-ways-on-air.md)
 - [After an edge's death, the new edge sent repairs that nobody had asked for](unasked-repair-repeats-a-frame.md)
