@@ -12,6 +12,8 @@ The backup also scanned all its replicas for each silent owner in each step, und
 **Fix.** [The term follows the risk, and a failed pact rests](../term-follows-the-risk.md), which has the figures. The shortest round trip is that of the last 15 to 30 s.
 A late call that carried introductions is followed by a bare renewal. A backup counts a silent owner's own replicas once, and keeps only the last pact and serial of an owner that has gone.
 
+In three zones, an edge whose calls were all late also raised its flags and asked our clients for new sessions, which were slower than its verdicts. An edge that waits for its backup at home too now leaves the verdicts their time first.
+
 **Cost.** A busy edge's viewers wait 0.7 s longer when it dies. Sessions have no backup while its pact rests.
 
 **What is left.**

@@ -98,10 +98,15 @@ func (c *Cover) followFlag(now mono.Time, right backup.Right) mono.Time {
 	if c.flagStage != flagUp {
 		return 0
 	}
+	// A session that waits for its backup at home too is not cut off with its zone. All calls may be late, and then its next offer would be too, so the verdicts get their time.
+	end := c.backups.LeaseEndUnderFlag(c.conn.Counts().Packets)
+	if c.overlaps && end != 0 && now >= end {
+		f.leaveAt = max(f.leaveAt, now.Add(flagRest+c.backups.VerdictTime()))
+	}
 	if c.overlaps && now >= f.leaveAt && !c.session.Departing() {
 		c.session.AskForNewSession(now)
 	}
-	return c.backups.LeaseEndUnderFlag(c.conn.Counts().Packets)
+	return end
 }
 
 // beginToRaise raises the flag once the arbiters have had their turn, if the edge could go on: its viewer and a sender are on its side of the cut.
