@@ -29,7 +29,8 @@ An origin that takes over from a lost zone learns from the edges' loads whether 
 | Having all clients wait 0.2 s longer before they ask again | It slowed every viewer whose backups were gone too. A few of a busy edge's clients may now ask just before their backup begins |
 | An owner's patience of 900 ms in place of 850 | Busy edges claimed 1 pact in place of 17. But 2 of 12 seeds froze a few viewers of an edge at 70%, whose own threads held its calls up further |
 | The long term on a full stated path | A deaf sender's keyframe fell within it, and `movers-fit-a-link-on-lower-layers` had gaps of 3.2 s. Calls go first on such a path anyway |
-| A growing rest for an edge's only backup | A tester stalled one four times, and killed the owner 4 s later. All six stock players stayed dark |
+| A rest that grows however many backups rest | A tester stalled all of an edge's four times, and killed the edge 4 s later. All six stock players stayed dark |
+| Listing only backups that have answered since their pact failed | When all pacts had just failed, a newcomer had no backup for life |
 | Judging arbiters while calls are late | One seemed nearer than another, so pacts were replaced just when that cost most |
 | Reading the long term from the lost zone's loads | They lapse after 1.5 s, before the wait is over. The origin now remembers it for 3 s |
 

@@ -85,3 +85,13 @@ func TestAnEdgeThatIsAZoneByItselfCallsAsFewNodesAsInOneZone(t *testing.T) {
 		t.Error("an edge beside an origin could be cut off together with a sender")
 	}
 }
+
+func TestANewcomerGetsBackupsAlthoughAllPactsHaveJustFailed(t *testing.T) {
+	s := settled(edges(5), 0)
+	for p := range s.Peers.All() {
+		p.LostPact(mono.Start, mono.Start)
+	}
+	if backups := s.Backups(mono.Start, Wish{}); len(backups) != 2 {
+		t.Errorf("it has %d backups for life", len(backups))
+	}
+}

@@ -145,7 +145,7 @@ func (c *Ring) draw(wish Wish, edges []*peer.Peer, first *peer.Peer, lot float64
 	}
 	equals, bestRank, room := make([]share, 0, maxSpread), math.MaxInt, 0
 	for _, p := range edges {
-		if !p.Fit() || p == first || wish.OnTerms && !p.Extends {
+		if !p.Willing() || p == first || wish.OnTerms && !p.Extends {
 			continue
 		}
 		besideFirst := first != nil && p.Member.Machine == first.Member.Machine

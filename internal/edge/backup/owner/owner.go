@@ -82,6 +82,7 @@ func (o *Owner) ReviewPacts(now mono.Time) {
 	for p := range o.peers.All() {
 		room -= o.backups[p.Index].reviewPact(now, room > 0, late)
 	}
+	o.reviewRests()
 	o.longTerms.Store(o.anyBackup(func(p *backupPeer) bool { return p.pact != nil && p.pact.margin > 0 }))
 }
 

@@ -118,7 +118,7 @@ func (p *backupPeer) defendPact(now mono.Time) mono.Time {
 	o, t := p.owner, p.pact
 	winner, next := t.panel.Press(now, o.loop.Clock.After(t.renewedAt, p.patience()), t.margin, t.id, o.config.Process)
 	if winner == o.config.Process && p.side.State() == lease.Open {
-		p.LostPact(now, t.openedAt, !p.hasStandIn())
+		p.LostPact(now, t.openedAt)
 		p.newsUntil = now.Add(budget.NewsTime)
 		o.config.Log.Info("a backup edge does not answer; its sessions turn to their next", "backup", p.Name, "sessions", t.size())
 	}
@@ -140,11 +140,21 @@ func (p *backupPeer) defendPact(now mono.Time) mono.Time {
 	return next
 }
 
-// hasStandIn reports whether another edge backs sessions up, or may soon again.
-func (p *backupPeer) hasStandIn() bool {
-	return slices.ContainsFunc(p.owner.backups, func(other *backupPeer) bool {
-		return other != p && other.Condition.Willing && other.Health == peer.Up && other.InRange()
-	})
+// reviewRests keeps them short if half of the edge's backups rest, or more. Many of its sessions then have none.
+func (o *Owner) reviewRests() {
+	var resting, all int
+	for _, p := range o.backups {
+		if p.Willing() {
+			if all++; p.Rests() {
+				resting++
+			}
+		}
+	}
+	for _, p := range o.backups {
+		if 2*resting >= all && p.Willing() {
+			p.ShortenRest()
+		}
+	}
 }
 
 func (p *backupPeer) openPact(now mono.Time) {

@@ -40,10 +40,9 @@ func (p *Peer) prompt(roundTrip time.Duration) bool {
 }
 
 // LostPact notes that this edge has won a pact from the peer, given when that was opened.
-// The rest of an edge's only backup does not grow, since no other covers its sessions meanwhile.
-func (p *Peer) LostPact(now, openedAt mono.Time, only bool) {
+func (p *Peer) LostPact(now, openedAt mono.Time) {
 	r := &p.record
-	if only || now.Sub(r.failedAt) > budget.RestMemory {
+	if now.Sub(r.failedAt) > budget.RestMemory {
 		r.failures = 0
 	}
 	r.restUntil = openedAt.Add(budget.PactInterval)
@@ -51,6 +50,11 @@ func (p *Peer) LostPact(now, openedAt mono.Time, only bool) {
 		r.restUntil = now.Add(budget.PactInterval << min(r.failures-1, budget.RestDoublings))
 	}
 	r.failures, r.failedAt, r.promptCalls, r.rests = r.failures+1, now, 0, true
+}
+
+// ShortenRest undoes the doubling of its present rest. Its calls must still be prompt.
+func (p *Peer) ShortenRest() {
+	p.record.restUntil = min(p.record.restUntil, p.record.failedAt.Add(budget.PactInterval))
 }
 
 // Rests reports whether the peer is to get no pact, since its last has failed.

@@ -15,7 +15,6 @@ type called struct {
 	Peer
 	now     mono.Time
 	process lease.Process
-	only    bool
 }
 
 func newCalled(abroad bool, roundTrip time.Duration) *called {
@@ -33,7 +32,7 @@ func (c *called) answerFor(d, roundTrip time.Duration) {
 // rest fails an old pact, and returns how long the next must wait.
 func (c *called) rest(roundTrip time.Duration) time.Duration {
 	began := c.now
-	for c.LostPact(c.now, mono.Start.Add(-time.Hour), c.only); !c.MayBackUp() && c.now.Sub(began) < time.Hour; {
+	for c.LostPact(c.now, mono.Start.Add(-time.Hour)); !c.MayBackUp() && c.now.Sub(began) < time.Hour; {
 		c.answerFor(1, roundTrip)
 	}
 	return c.now.Sub(began)
@@ -60,16 +59,6 @@ func TestAFailedPactRestsForLongerEachTime(t *testing.T) {
 		c.rest(20 * time.Millisecond)
 		if c.answerFor(budget.RestMemory, 20*time.Millisecond); c.rest(20*time.Millisecond) > first {
 			t.Error("old failures still count")
-		}
-	}
-}
-
-func TestTheRestOfAnOnlyBackupDoesNotGrow(t *testing.T) {
-	c := newCalled(false, time.Millisecond)
-	c.only = true
-	for range 6 {
-		if rest := c.rest(time.Millisecond); rest > budget.PactInterval {
-			t.Errorf("its sessions have no backup for %v", rest)
 		}
 	}
 }
