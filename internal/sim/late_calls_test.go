@@ -21,6 +21,7 @@ func init() {
 	schedules["late-hosts"] = schedule{hostsLoseHalfTheirTime, 8}
 	schedules["zones-of-one-edge"] = schedule{func(w *world) { zonesOfOneEdge(w, 80, 4) }, 1}
 	schedules["zones-of-one-edge-few"] = schedule{func(w *world) { zonesOfOneEdge(w, 10, 12) }, 8}
+	provoke("leases-add-to-late-calls", leasesAddToLateCalls, `for late calls`, 40)
 	provoke("first-late-calls-freeze-quiet-edges", firstLateCallsAtQuietEdges, `for late calls`, 2)
 }
 
@@ -74,6 +75,16 @@ func lateCallsAtBusyEdges(w *world) {
 	crowd, began := w.seatAtCost(6, 10, between(w, 0.3, 0.5), w.anyZones, spread), now()
 	mend := w.delayCalls(oneOf(w, 400*time.Millisecond, between(w, 100*time.Millisecond, 400*time.Millisecond)))
 	time.Sleep(between(w, time.Second, 12*time.Second))
+	mend()
+	time.Sleep(10 * time.Second)
+	w.expectCalm(crowd, began, "for late calls")
+}
+
+// leasesAddToLateCalls is lateCallsAtBusyEdges at its worst, in a fleet of a few large edges. Each call there carries many leases.
+func leasesAddToLateCalls(w *world) {
+	crowd, began := w.seatAtCost(6, 10, 0.55, w.anyZones), now()
+	mend := w.delayCalls(400 * time.Millisecond)
+	time.Sleep(12 * time.Second)
 	mend()
 	time.Sleep(10 * time.Second)
 	w.expectCalm(crowd, began, "for late calls")

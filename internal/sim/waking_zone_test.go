@@ -11,6 +11,7 @@ import (
 
 func init() {
 	schedules["zone-wakes-beside-full-links"] = schedule{func(w *world) { zoneWakesBesideFullLinks(w, 0.8) }, 1}
+	schedules["zone-wakes-beside-nearly-full-links"] = schedule{func(w *world) { zoneWakesBesideFullLinks(w, 0.85) }, 1}
 	provoke("zone-wakes-beside-fuller-links", func(w *world) { zoneWakesBesideFullLinks(w, 0.98) }, `a gap over 400ms`, 30, longGap, `status says`)
 }
 

@@ -44,4 +44,4 @@ That swamps a link for 90 viewers, so the schedule limits the links only after i
 In those, 4 and 14 of 360 viewers had a gap over 0.4 s, where 8 and 18 had in the two seeds that failed before. We take the rest for the link's own queue, behind the first 16 turns.
 
 **Tests.** `zone-wakes-beside-full-links`, `TestSessionsGetTheirBackupsAgainQuicklyUnlessCallsAreLate` and `TestAnEdgeThatWakesAndAnswersOldChecksPromptsNoNewOnes`. The schedule's links were set to 70% after it had failed at 80%. They are at 80% again, where 1 seed of 48 fails.
-The expected failure, `zone-wakes-beside-fuller-links`, had 85%, where 4 seeds of 10 failed. With the long term it no longer did, so it now has 98%.
+The expected failure, `zone-wakes-beside-fuller-links`, had 85%, where 4 seeds of 10 failed. With the long term it no longer did, so it now has 98%, and `zone-wakes-beside-nearly-full-links` has 85%.
