@@ -17,6 +17,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Filling a stated link](filling-a-stated-link.md)
 - [One order for every shortage](meeting-a-shortage.md)
 - [The collapse with 400,000 viewers](the-collapse-at-400000.md)
+- [What the testers of 0.8.1 found](testers-of-0.8.1.md)
 - [Several codecs in one stream](several-codecs.md)
 - [AV1](av1.md)
 - [H.265](h265.md)
@@ -172,6 +173,8 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Timed data travels in the frames](timed-data.md)
 - [A message is owed until frames on air have carried it](owed-messages.md)
 - [Packagers agree by construction](packager.md)
+- [A bucket never says less](a-bucket-never-says-less.md)
+- [Holes and orders](holes-and-orders.md)
 - [A recording is its playlists](recording.md), until 0.8.0
 - [A recording is the union of its takes](recording-takes.md)
 - [A node bundles the player](player-bundle.md)

@@ -1,0 +1,44 @@
+# What the testers of 0.8.1 found
+
+Model testers who wrote none of the code ran the unchanged programs as separate processes. The machine was shared, with a load of up to 120 on 32 cores. Each find has a record in [bugs](bugs/README.md), under its id.
+
+| Ids | Part | Build | Finds | What held |
+|---|---|---|---|---|
+| `core` | Origins, relays, edges and doors, against the promises | 46529776 | 7 | 115 timed episodes broke none of P1 to P3, and 103 kept every limit |
+| `decoders` | Firefox, GStreamer, Pion, and AV1 and H.265 by WHIP | 46529776 | 6 | Firefox's simulcast and nine settings of an AV1 encoder were exact |
+| `restore` | Backups, upgrades, full disks and power cuts | 46529776 | 15 | Of about 475,000 exported frames, none was changed or out of order. All 6,425 answers of doors to revocations were right |
+| `limits` | The fixes of access and pictures | 441d0d1e | 10, of which 5 were partly or wholly new | No limited WebRTC viewer passed its layer in 21 faults. All 206 revocations succeeded through six losses of a zone |
+| `takes` | The fixes of recordings, state and webhooks | Up to 47cef1ae | 6, of which 5 were new | Both releases exported the same frames through upgrades and rollbacks. All 885 confirmed messages came once and in order |
+| `terms` | The fixes of pacts, moves, full edges and screens | Up to 81286ced | 6 | |
+
+The fixes of the API's `unreached` had no tester, and nor had the last commits of each part.
+
+## Leads that nobody has followed
+
+- Four of eight fresh seeds of the campaign with all kinds of request broke P4 to P6, in splits and double faults that resemble known bugs. They were not traced.
+- Narrowing all that an edge receives gave gaps of 5.2 and 5.3 s.
+- One run each of `link` and `link-unstated` failed beside other work, and the second broke P1 for six witnesses. Both passed when they were run again. Neither failure was traced.
+- GStreamer asks for all 8,500 numbers that a takeover skips. One viewer then showed damage, once.
+- The Go client never asks for a lost first packet at a change of codec, by reading.
+- The stamp in a recording's `.lock` is never synced, so an early power cut may hide a hole. Some holes stay listed after a whole recording is copied in. A restore with `cp -r` extends retention.
+- About half a second can be missing where one overlapping take gives way to another, with a shorter hole or none.
+- A drain may not count a hole that is only in memory, and a restarted origin may release `recording.ready` on stale state. Both are from reading.
+- Two fleets' containers on one volume, with their secrets in the environment, may read each other's revocations and usage. Two voters with the same roles can swap directories when both get new host names.
+- A second key with the `kid` of another gets 401. If the JWKS takes 1.2 s or more, a new key can get 503.
+- An AV1 feed that is converted from its start lost 4 of 300 pictures.
+- A node of 0.7.1 can still join a fleet, although the guards against it are gone. The oldest protocol version is still 5.
+
+## The second reading of changed tests
+
+Two of those testers read every test that had been changed. No scenario changed, and the lab's judge is as strict as it was. Five checks that they found looser have been restored. These are still looser, or judge something else:
+
+| Test | How |
+|---|---|
+| `late-calls-at-busy-edges` | This new schedule's cost of sessions was cut to 5/48 after two seeds had failed, which fits a fleet of 49 edges or more. Its first form is now an expected failure |
+| `full-beside-an-empty-edge` | This new schedule was narrowed after it had failed, and no longer kills the edge |
+| `an-unproven-path-refuses-migrations`, `a-deep-queue-keeps-collapsing` | These expected failures have become rare, and search 150 and 120 seeds in place of 10. No test holds that gain |
+| `returns.test.js` | It no longer has a keyframe between its two posts. With one, Firefox fired an extra message in 4 of 26 runs, which was not traced |
+| `TestARecordingStartsAndStopsWhileItsStreamIsLive` | It judges only the replay without stills |
+| `TestNothingIsShownPastAGuessThatFallsShortOfTheDrainCursor` | Its door hangs, so no test has an offer that fails after an edge has granted it |
+| `TestAKeyframeAfterAStallRepeatsWhatTheLateFramesCarried` | Its three cases now expect the same |
+| `e2e/upgrade` | No test follows `max_layer` through a migration between releases |
