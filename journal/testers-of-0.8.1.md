@@ -9,7 +9,7 @@ Model testers who wrote none of the code ran the unchanged programs as separate 
 | `restore` | Backups, upgrades, full disks and power cuts | 46529776 | 15 | Of about 475,000 exported frames, none was changed or out of order. All 6,425 answers of doors to revocations were right |
 | `limits` | The fixes of access and pictures | 441d0d1e | 10, of which 5 were partly or wholly new | No limited WebRTC viewer passed its layer in 21 faults. All 206 revocations succeeded through six losses of a zone |
 | `takes` | The fixes of recordings, state and webhooks | Up to 47cef1ae | 6, of which 5 were new | Both releases exported the same frames through upgrades and rollbacks. All 885 confirmed messages came once and in order |
-| `terms` | The fixes of pacts, moves, full edges and screens | Up to 81286ced | 6 | |
+| `terms` | The fixes of pacts, moves, full edges and screens | Up to 7d0cc280 | 6, of which 3 were new | 68 episodes of faults, 44 of them beside 46529776, repeated no frame and reused no index. Many with several faults missed time limits |
 
 The fixes of the API's `unreached` had no tester, and nor had the last commits of each part.
 
@@ -26,6 +26,9 @@ The fixes of the API's `unreached` had no tester, and nor had the last commits o
 - Two fleets' containers on one volume, with their secrets in the environment, may read each other's revocations and usage. Two voters with the same roles can swap directories when both get new host names.
 - A second key with the `kid` of another gets 401. If the JWKS takes 1.2 s or more, a new key can get 503.
 - An AV1 feed that is converted from its start lost 4 of 300 pictures.
+- Very late calls together with stalls of an edge and an origin froze viewers for up to 6.9 s. 46529776 did so in one of two such episodes.
+- Draining a full edge beside a full backup ends stock sessions that a kill would have kept.
+- The watch page never forgets a move that was called off, and keeps making offers.
 - A node of 0.7.1 can still join a fleet, although the guards against it are gone. The oldest protocol version is still 5.
 
 ## The second reading of changed tests
@@ -37,6 +40,7 @@ Two of those testers read every test that had been changed. No scenario changed,
 | `late-calls-at-busy-edges` | This new schedule's cost of sessions was cut to 5/48 after two seeds had failed, which fits a fleet of 49 edges or more. Its first form is now an expected failure |
 | `full-beside-an-empty-edge` | This new schedule was narrowed after it had failed, and no longer kills the edge |
 | `an-unproven-path-refuses-migrations`, `a-deep-queue-keeps-collapsing` | These expected failures have become rare, and search 150 and 120 seeds in place of 10. No test holds that gain |
+| The test that routine keyframe requests get only a ration | It no longer bounds one viewer who keeps losing its keyframe. By the code, such a viewer can spend every request |
 | `returns.test.js` | It no longer has a keyframe between its two posts. With one, Firefox fired an extra message in 4 of 26 runs, which was not traced |
 | `TestARecordingStartsAndStopsWhileItsStreamIsLive` | It judges only the replay without stills |
 | `TestNothingIsShownPastAGuessThatFallsShortOfTheDrainCursor` | Its door hangs, so no test has an offer that fails after an edge has granted it |
