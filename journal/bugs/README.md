@@ -688,6 +688,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A layer's second pause repeated pictures](second-pause-of-a-layer.md)
 - [A slip in a rotation replaced the secret in force, in silence](secret-joined-by-a-slip.md)
 - [A node that started before its seed's name advertised the wrong address for good](seed-name-comes-late.md)
+- [One seed of the simulation could run in two ways](select-starts-timers-by-address.md)
 - [A sender backs off after a drain](sender-backs-off-after-a-drain.md)
 - [An origin closed a working ffmpeg after its NAT's address changed](sender-changes-address.md)
 - [A node that is origin and edge said `full` at a quarter of a core](senders-charged-to-viewers.md)

@@ -1,6 +1,6 @@
 package virtual
 
-// addressFree makes the order of a map independent of where its keys are in memory.
+// addressFree makes a run independent of where things are in memory.
 //
 // Go hashes a pointer by its address, and addresses differ between runs: the runtime allocates for itself whenever it starts a
 // thread or fills a cache. Many keys hold a pointer, among them every netip.Addr. With these edits a pointer is hashed by a serial
@@ -48,4 +48,9 @@ var addressFree = []edit{
 			gp.bubble = bubble
 		}`),
 	before("runtime/mgc.go", "\t// Now we're really done with sweeping, so we can publish the\n", "forgetFreedSerials()"),
+
+	// A select starts its timers in the order of their channels' addresses, which decides ties between timers. Here it goes by age.
+	after("runtime/chan.go", "\tlock mutex\n", "serial uintptr"),
+	before("runtime/chan.go", "\tc.elemsize = uint16(elem.Size_)\n", "channelsMade++\nc.serial = channelsMade"),
+	{"runtime/select.go", "\treturn uintptr(unsafe.Pointer(c))\n}\n", "return c.serial\n}\nvar channelsMade uintptr\n"},
 }

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // noiseVariable makes this program a probe. Its value is how much the probe does of what the runtime does at moments of its own choosing.
@@ -65,6 +66,27 @@ func printOrder[K comparable](name string, key func(int) K) {
 	fmt.Println("maps keyed by", name, order)
 }
 
+// printTies waits for two timers that fall due together. The noise decides whether the later one's channel takes a freed place.
+func printTies() {
+	var winners []int
+	for range 40 {
+		var freed []chan time.Time
+		for range (noise - 1) * 100 {
+			freed = append(freed, make(chan time.Time, 1))
+		}
+		first := time.After(time.Second)
+		runtime.KeepAlive(freed)
+		runtime.GC()
+		select {
+		case <-first:
+			winners = append(winners, 1)
+		case <-time.After(time.Second):
+			winners = append(winners, 2)
+		}
+	}
+	fmt.Println("timers that tie in a select:", winners)
+}
+
 func TestProbe(t *testing.T) {
 	if noise == 0 {
 		t.Skip("another test starts it")
@@ -80,6 +102,7 @@ func TestProbe(t *testing.T) {
 			kept = nil
 			runtime.GC() // the next keys take the places of old keys, or of other objects
 		}
+		printTies()
 		fmt.Println("in the run:", rand.Uint64())
 	})
 }
