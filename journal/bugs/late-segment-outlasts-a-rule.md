@@ -10,6 +10,8 @@ Found by: a model tester of new fixes, on real processes (takes-7). Release 0.8.
 
 **Fix.** Once a rule has deleted anything, the search looks through the next 30 s too, and goes on from any segment that has gone there.
 
+**A wrong first version.** It took segments that a spool had lost for the work of a rule. Two such losses near a recording's start then hid the good segments between them, which `TestNoWriteMakesAStoreSayLess` caught. Lost segments are now left out of the search.
+
 **Cost.** Up to 30 s that are older than a deleted segment count as deleted. A recording that a rule has begun on takes about 30 more requests for each rendition, once a minute while it is replayed.
 
 **What remains.** Late segments that come to 30 s, or that begin the recording, still make an export fail until the rule has taken them. A listing of the folder would find them all, but there was no time to try that.

@@ -56,6 +56,10 @@ func (s *shelf) takeProbe() bool {
 func (r *Recording) probe(ctx context.Context) error {
 	known, _ := r.shelf.latest()
 	before := cmp.Or(known, new(copies)).deleted
+	lost, err := r.findLost(ctx)
+	if err != nil {
+		return err
+	}
 	var gone [hls.Renditions][]stored
 	var group errgroup.Group
 	for rendition := range gone {
@@ -64,6 +68,7 @@ func (r *Recording) probe(ctx context.Context) error {
 			for i := range r.takes {
 				all = append(all, r.takes[i].segments[rendition]...)
 			}
+			all = slices.DeleteFunc(all, func(s stored) bool { return lost[s.name] }) // their absence is no sign of a rule
 			count, err := r.countDeleted(ctx, all, max(slices.IndexFunc(all, func(s stored) bool { return !before[s.name] }), 0))
 			gone[rendition] = all[:count]
 			return err
@@ -76,10 +81,6 @@ func (r *Recording) probe(ctx context.Context) error {
 	for _, s := range slices.Concat(gone[:]...) {
 		deleted[s.name] = true
 	}
-	lost, err := r.findLost(ctx, deleted)
-	if err != nil {
-		return err
-	}
 	r.shelf.mu.Lock()
 	defer r.shelf.mu.Unlock()
 	if now := r.shelf.copies; now != nil && (!maps.Equal(now.deleted, deleted) || !maps.Equal(now.lost, lost)) {
@@ -88,8 +89,8 @@ func (r *Recording) probe(ctx context.Context) error {
 	return nil
 }
 
-// findLost returns those segments of the holes for missing files that no other packager has brought, and takes them out of the deleted ones.
-func (r *Recording) findLost(ctx context.Context, deleted map[string]bool) (map[string]bool, error) {
+// findLost returns those segments of the holes for missing files that no other packager has brought.
+func (r *Recording) findLost(ctx context.Context) (map[string]bool, error) {
 	var doubted []string
 	for i := range r.takes {
 		if t := &r.takes[i]; slices.ContainsFunc(t.holes, func(h hole) bool { return h.Cause == causeVanished }) {
@@ -108,7 +109,6 @@ func (r *Recording) findLost(ctx context.Context, deleted map[string]bool) (map[
 		defer mu.Unlock()
 		if !has {
 			lost[name] = true
-			delete(deleted, name)
 		}
 		return err
 	})
