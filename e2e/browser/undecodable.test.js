@@ -1,4 +1,3 @@
-import assert from 'node:assert/strict';
 import { test } from 'node:test';
 import { openPage } from './support/browsers.js';
 import { Cluster } from './support/cluster.js';
@@ -30,5 +29,7 @@ test('a stream that a browser cannot decode costs it no other, as it joins, adds
   const edge = await page.evaluate('player.viewer.session.edge');
   await cluster.inflict(edge, 'killed');
   await until('the new session', () => page.evaluate(`player.viewer.session.edge !== '${edge}' && ['cam1', 'cam2'].every((name) => player.viewer.session.line(name).cursor !== undefined)`));
-  assert.equal(await page.evaluate('player.viewer.state'), 'playing');
+  // The state follows the connection's counters, which are sampled every 100 ms, so a first frame can come before it.
+  const shown = "player.viewer.pictures.filter((picture) => picture.line === player.viewer.session.line(picture.name) && picture.state(performance.now()) === 'playing').length";
+  await until('both pictures to play from the new session', () => page.evaluate(`player.viewer.state === 'playing' && ${shown} === 2`), 500);
 });

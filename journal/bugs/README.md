@@ -804,6 +804,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [`no-repair` blamed a sender that was never asked](unasked-sender-blamed.md)
 - [Doors say `unavailable` for `full` just after an edge has died](unavailable-for-full-after-a-death.md)
 - [A fresh ticket needed no connection](unconnected-ticket.md)
+- [A browser test read the player's state too soon](undecodable-test-read-the-state-too-soon.md)
 - [An undo called a holder let in while a file refused it](undo-beside-a-file.md)
 - [Nothing warned of uneven audio timestamps](uneven-audio-unnoticed.md)
 - [A log that nobody read stopped the node](unread-log.md)
