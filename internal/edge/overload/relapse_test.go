@@ -28,15 +28,19 @@ func TestBurstsMakeWayForARushWhereOnlyTheBitsAreStated(t *testing.T) {
 	if packets := c.packetsInARush(s, need); !math.IsInf(packets, 1) {
 		t.Errorf("without requests, bursts keep to %.0f packets a second", packets)
 	}
-	for requests, want := range map[float64]float64{800: 3400, 3000: rushGain * need.Packets} {
-		c.path.requests.latest, c.path.requests.held = Rate{Packets: requests}, Rate{Packets: requests}
-		if packets := c.packetsInARush(s, need); packets != want {
-			t.Errorf("beside %.0f packets of requests they keep to %.0f, want %.0f", requests, packets, want)
+	for _, want := range []struct{ requests, rush, backlog float64 }{
+		{800, 3400, 3400},
+		{3000, rushGain * need.Packets, leastGain * need.Packets},
+	} {
+		c.path.requests.latest, c.path.requests.held = Rate{Packets: want.requests}, Rate{Packets: want.requests}
+		s.Offers, s.Queued = 8*leastOffers, 0
+		if packets := c.packetsInARush(s, need); packets != want.rush {
+			t.Errorf("beside %.0f packets of requests they keep to %.0f, want %.0f", want.requests, packets, want.rush)
 		}
-	}
-	s.Offers, s.Queued = 0, lingering
-	if packets := c.packetsInARush(s, need); packets != leastGain*need.Packets {
-		t.Errorf("the backlog of a rush leaves at %.0f packets a second", packets)
+		s.Offers, s.Queued = 0, lingering
+		if packets := c.packetsInARush(s, need); packets != want.backlog {
+			t.Errorf("beside %.0f packets of requests the backlog leaves at %.0f, want %.0f", want.requests, packets, want.backlog)
+		}
 	}
 	if s.Queued = 0; !math.IsInf(c.packetsInARush(s, need), 1) {
 		t.Error("bursts are still paced after that")
