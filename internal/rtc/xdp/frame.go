@@ -53,7 +53,7 @@ func newFlow(e ends, r route, v *view) flow {
 	return f
 }
 
-// writeHeaders completes a frame whose datagram is in place. IPv4 goes without UDP's checksum, since SRTP's tag covers the datagram.
+// writeHeaders completes a frame whose datagram is in place.
 func (f *flow) writeHeaders(frame []byte, id uint16) {
 	be, le := binary.BigEndian, binary.LittleEndian
 	length := uint16(len(frame) - f.headerSize + udpSize)
@@ -64,16 +64,23 @@ func (f *flow) writeHeaders(frame []byte, id uint16) {
 		be.PutUint16(ip[2:], ipv4Size+length)
 		le.PutUint16(ip[4:], id)
 		le.PutUint16(ip[10:], ^fold(f.sum+uint64(bits.ReverseBytes16(ipv4Size+length))+uint64(id)))
-		be.PutUint16(ip[ipv4Size+4:], length)
+		completeUDP(frame[ethernetSize+12:], frame[ethernetSize+ipv4Size:])
 		return
 	}
 	*(*[ipv6Headers]byte)(frame) = f.headers
 	ip := frame[ethernetSize:]
 	be.PutUint16(ip[4:], length)
-	be.PutUint16(ip[ipv6Size+4:], length)
-	// The addresses lie just before UDP's header, and the length and the protocol are the rest of the pseudo-header (RFC 8200, 8.1).
-	checksum := ^fold(uint64(fold(sum(ip[8:]))) + uint64(bits.ReverseBytes16(length)) + udpProtocol<<8)
-	le.PutUint16(ip[ipv6Size+6:], cmp.Or(checksum, 0xffff))
+	completeUDP(ip[8:], ip[ipv6Size:])
+}
+
+// completeUDP writes a datagram's length and checksum. covered begins at the IP header's addresses, which lie just before udp.
+// IPv4 may go without the checksum, but a translator to IPv6 may then drop the packet (RFC 7915, 4.5).
+func completeUDP(covered, udp []byte) {
+	length := uint16(len(udp))
+	binary.BigEndian.PutUint16(udp[4:], length)
+	// The length and the protocol are the rest of the pseudo-header (RFC 8200, 8.1).
+	checksum := ^fold(uint64(fold(sum(covered))) + uint64(bits.ReverseBytes16(length)) + udpProtocol<<8)
+	binary.LittleEndian.PutUint16(udp[6:], cmp.Or(checksum, 0xffff))
 }
 
 // sum adds bytes up as little-endian words, in ones' complement. The order of bytes makes no difference to a checksum (RFC 1071).

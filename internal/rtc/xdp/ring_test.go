@@ -84,15 +84,16 @@ func slowChecksum(parts ...[]byte) uint16 {
 // datagramIn checks a frame's lengths and checksums.
 func datagramIn(t *testing.T, frame []byte) []byte {
 	be, ip := binary.BigEndian, frame[ethernetSize:]
-	var udp []byte
+	var udp, addresses []byte
 	var right bool
 	if be.Uint16(frame[12:]) == ipv4Type {
-		udp = ip[ipv4Size:]
-		right = slowChecksum(ip[:ipv4Size]) == 0 && int(be.Uint16(ip[2:])) == len(ip) && be.Uint16(udp[6:]) == 0
+		udp, addresses = ip[ipv4Size:], ip[12:ipv4Size]
+		right = slowChecksum(ip[:ipv4Size]) == 0 && int(be.Uint16(ip[2:])) == len(ip)
 	} else {
-		udp = ip[ipv6Size:]
-		right = slowChecksum(ip[8:ipv6Size], udp[4:6], []byte{0, udpProtocol}, udp) == 0 && int(be.Uint16(ip[4:])) == len(udp) && be.Uint16(udp[6:]) != 0
+		udp, addresses = ip[ipv6Size:], ip[8:ipv6Size]
+		right = int(be.Uint16(ip[4:])) == len(udp)
 	}
+	right = right && slowChecksum(addresses, udp[4:6], []byte{0, udpProtocol}, udp) == 0 && be.Uint16(udp[6:]) != 0
 	if !right || int(be.Uint16(udp[4:])) != len(udp) {
 		t.Fatalf("the headers are wrong: %x", frame[:len(frame)-len(udp)+udpSize])
 	}
