@@ -31,6 +31,7 @@ type carrier struct {
 	posts         *rate.Limiter
 	writer        timed.Writer
 	carried, sent atomic.Uint64 // as the writer has last given them
+	ordered       atomic.Bool   // a message has been taken since the sender went on air
 }
 
 // join gives a new sender its messages. The sender brings the latest that the other origins have.
@@ -53,6 +54,7 @@ func (c *carrier) follow(orders *election.Orders) {
 	onAir := orders.State == signal.OnAir
 	if !onAir {
 		c.writer.Trail = orders.Trail
+		c.ordered.Store(false)
 	}
 	c.sent.Store(c.writer.Sent(orders.Taken))
 	if serial := c.writer.Delivered(onAir, orders.Taken); serial != 0 {
@@ -84,7 +86,7 @@ func (o *Origin) MessageState(stream media.StreamID) timed.State {
 	s, connected := o.senderOnAir(stream)
 	state := timed.State{Message: log.Latest(), Recent: log.Owed().Export(now), Clock: now, OnAir: s != nil, Waiting: connected && s == nil}
 	if s != nil {
-		state.Sent = s.messages.sent.Load()
+		state.Sent, state.First = s.messages.sent.Load(), !s.messages.ordered.Load()
 	}
 	return state
 }
@@ -123,6 +125,7 @@ func (o *Origin) OrderMessage(post timed.Post) (timed.Copy, error) {
 	}
 	post.Message.Serial = max(post.Message.Serial, log.Latest().Serial+1)
 	c.stream.Add(timed.Entry{Message: post.Message, At: now})
+	c.ordered.Store(true)
 	return copyOf(c.stream.Log()), nil
 }
 

@@ -21,6 +21,6 @@ A model tester of these fixes then got 204 at the door of an origin that had jus
 
 **Cost.** One more round trip for each post, if there are several origins. A door of f187c207 still gives a refused message to the origins that are not on air.
 
-**What remains.** A message can still be [overtaken at a takeover](message-overtaken-at-a-takeover.md), if the two origins cannot reach each other.
+**What remained.** A message could still be [overtaken at a takeover](message-overtaken-at-a-takeover.md), if the two origins could not reach each other.
 
 **Tests.** `TestEveryConfirmedMessageComesOnceAndInOrderUnderRandomFaults` and `TestARefusedMessageIsKeptNowhere` in `internal/node`.

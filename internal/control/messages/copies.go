@@ -16,6 +16,14 @@ import (
 // copyCall gives a node copies of streams' timed messages. It replies with its latest serial number for each.
 const copyCall rpc.Method[[]timed.Copy, []uint64] = "copy-messages"
 
+// passCall has a keeper make that call to an origin which the caller cannot reach.
+const passCall rpc.Method[passRequest, []uint64] = "pass-messages-on"
+
+type passRequest struct {
+	To     string
+	Copies []timed.Copy
+}
+
 const (
 	// A call is full with copiesPerCall streams or messages. With one more stream's whole log, it is still under 1 MB.
 	copiesPerCall = 256
@@ -71,6 +79,19 @@ func (s *Service) takeCopies(_ context.Context, copies []timed.Copy) (latest []u
 	return latest, nil
 }
 
+func (s *Service) passOn(ctx context.Context, r passRequest) ([]uint64, error) {
+	return copyCall.Call(ctx, s.config.Calls, r.To, r.Copies)
+}
+
+// detoursTo names the nodes that may reach another when this one does not. Only origins need them: a sender there may be next.
+func (s *Service) detoursTo(other string) []string {
+	view := s.config.Members()
+	if s.config.Origin == nil || !slices.ContainsFunc(view.WithRole(fleet.Origin), func(origin fleet.Member) bool { return origin.Name == other }) {
+		return nil
+	}
+	return keepersOf(view)
+}
+
 // takers names the nodes whose messages this one keeps up to date.
 func (s *Service) takers() []string {
 	names := s.config.Running(fleet.Origin)
@@ -106,8 +127,19 @@ func (s *Service) share(ctx context.Context) {
 
 // copyTo asks a node what it has of some streams, and sends what it lacks. The next pass makes up for a call that fails.
 func (s *Service) copyTo(ctx context.Context, other string, offers []timed.Copy) {
-	send := func(copies []timed.Copy) []uint64 {
-		return peers.Call(ctx, s.config.Peers, []string{other}, copyCall, copies)[other]
+	routes := append([]string{other}, s.detoursTo(other)...)
+	send := func(copies []timed.Copy) (latest []uint64) {
+		for ; len(routes) > 0; routes = routes[1:] {
+			if via := routes[0]; via == other {
+				latest = peers.Call(ctx, s.config.Peers, routes[:1], copyCall, copies)[via]
+			} else {
+				latest = peers.Call(ctx, s.config.Peers, routes[:1], passCall, passRequest{other, copies})[via]
+			}
+			if latest != nil {
+				break
+			}
+		}
+		return latest
 	}
 	for streams := range slices.Chunk(offers, copiesPerCall) {
 		latest := send(streams)

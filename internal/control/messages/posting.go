@@ -3,7 +3,9 @@ package messages
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -16,9 +18,10 @@ import (
 )
 
 const (
-	stateCall  rpc.Method[media.StreamID, timed.State] = "latest-message"
-	orderCall  rpc.Method[timed.Post, timed.Copy]      = "order-message"
-	spreadCall rpc.Method[spreadRequest, bool]         = "post-message" // its reply means nothing
+	stateCall  rpc.Method[media.StreamID, timed.State]  = "latest-message"
+	owedCall   rpc.Method[media.StreamID, []timed.Aged] = "owed-messages" // to a keeper
+	orderCall  rpc.Method[timed.Post, timed.Copy]       = "order-message"
+	spreadCall rpc.Method[spreadRequest, bool]          = "post-message" // its reply means nothing
 )
 
 // spreadRequest gives an origin a message that has its number, in a copy that ends with it.
@@ -37,6 +40,10 @@ func (s *Service) servePosts() {
 	})
 	orderCall.Handle(s.config.Calls, s.takePost)
 	spreadCall.Handle(s.config.Calls, s.takeSpread)
+}
+
+func (s *Service) owed(_ context.Context, stream media.StreamID) ([]timed.Aged, error) {
+	return s.store.Log(stream).Owed().Export(mono.Now()), nil
 }
 
 // takePost gives a message its place, and writes it to disk, so that it outlasts even the stop of every node at once.
@@ -76,6 +83,9 @@ func (s *Service) Post(ctx context.Context, stream media.StreamID, message timed
 		}
 		time.Sleep(pollEvery)
 	}
+	if err := p.askKeepers(ctx); err != nil {
+		return err
+	}
 	message.Serial = uint64(came.UnixMicro())
 	taken, err := p.order(ctx, message)
 	if err != nil {
@@ -104,6 +114,7 @@ type posting struct {
 	copies   int      // how many of the others are known to have it
 	deadline time.Time
 	states   map[string]originState // of those that answered the survey
+	kept     []timed.Aged           // what the keepers have, if they were asked
 }
 
 type originState struct {
@@ -134,6 +145,28 @@ func (p *posting) survey(ctx context.Context) {
 	}
 }
 
+// askKeepers reads what a silent origin may have confirmed before the owner went on air. The owner's first message would overtake that for good.
+// It fails if no keeper answers either. That lasts only until gossip gives them up, since either side of a partition takes posts.
+func (p *posting) askKeepers(ctx context.Context) error {
+	if !p.states[p.owner].First || len(p.states) >= len(p.config.Running(fleet.Origin)) && !p.config.MayLackMembers() {
+		return nil
+	}
+	keepers := keepersOf(p.config.Members())
+	answers, late := peers.Ask(ctx, p.config.Calls, keepers, keeperWait, owedCall, p.stream), 0
+	for range keepers {
+		answer := <-answers
+		p.kept = append(p.kept, answer.Reply...)
+		// One that has stopped, or is of an older release, has nothing to wait for.
+		if answer.Err != nil && !errors.Is(answer.Err, syscall.ECONNREFUSED) && !errors.Is(answer.Err, rpc.ErrUnknownMethod) {
+			late++
+		}
+	}
+	if late > 0 && late == len(keepers) {
+		return signal.Refuse(signal.Unavailable, "the sender of %s has changed, and the nodes that have its earlier messages do not answer", p.stream.Stream)
+	}
+	return nil
+}
+
 // order gives the message to its owner.
 func (p *posting) order(ctx context.Context, message timed.Message) (timed.Copy, error) {
 	if ctx.Err() != nil || time.Until(p.deadline) <= 0 {
@@ -155,8 +188,9 @@ func (p *posting) order(ctx context.Context, message timed.Message) (timed.Copy,
 	return answer.Reply, answer.Err
 }
 
-// lackedBy returns the messages that other origins have after the latest of this one, in order.
-func (p *posting) lackedBy(origin string) (messages []timed.Aged) {
+// lackedBy returns the messages that other nodes have after an origin's latest, in order.
+func (p *posting) lackedBy(origin string) []timed.Aged {
+	messages := slices.Clone(p.kept)
 	for _, state := range p.states {
 		messages = append(messages, state.Recent...)
 	}

@@ -23,6 +23,8 @@ const (
 	roundTrip = 200 * time.Millisecond
 	// diskWait is how long it waits for the disk of the origin on air. The rest of its life is for calls, and for other nodes' disks.
 	diskWait = postLife - 5*roundTrip
+	// keeperWait is how long a sender's first post waits for the keepers, if an origin is silent. They may be in a zone 600 ms away.
+	keeperWait = 4 * roundTrip
 	// pollEvery is how often a door asks whether a sender has gone on air, or a message has left its origin.
 	pollEvery = roundTrip / 5
 	// markEvery is how often it is stored that streams still have senders. After a crash, messages may expire so much too early.
@@ -60,6 +62,9 @@ func New(config Config) (_ *Service, err error) {
 	if config.Origin != nil {
 		s.store = config.Origin.Messages()
 		s.servePosts()
+	} else {
+		owedCall.Handle(config.Calls, s.owed)
+		passCall.Handle(config.Calls, s.passOn)
 	}
 	if config.StateDir != "" {
 		if s.disk, err = openDisk(config.StateDir, s.store, config.Log); err != nil {

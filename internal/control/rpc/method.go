@@ -20,6 +20,9 @@ import (
 // ErrUnknownNode is returned for a call to a node that is not in the member list.
 var ErrUnknownNode = errors.New("no such node is known")
 
+// ErrUnknownMethod is returned if the node at that address does not take the call, as one of an older release may not.
+var ErrUnknownMethod = errors.New("404 Not Found")
+
 // Method names a call and fixes its types.
 type Method[Request, Reply any] string
 
@@ -114,7 +117,9 @@ func (e *Endpoint) roundTrip(call *http.Request, answer any) error {
 		return err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusNotFound {
+		return ErrUnknownMethod
+	} else if response.StatusCode != http.StatusOK {
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 200)) // whatever arrives will do for a message
 		return fmt.Errorf("%s: %s", response.Status, bytes.TrimSpace(text))
 	}

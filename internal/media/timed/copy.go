@@ -48,6 +48,7 @@ type State struct {
 	Recent  []Aged // those that are owed
 	OnAir   bool
 	Waiting bool      `codec:",omitempty"` // a sender is connected there, and may be about to go on air
+	First   bool      `codec:",omitempty"` // the next message is the first that it takes since its sender went on air
 	Sent    uint64    // frames with the messages up to this one have reached the tree
 	Clock   mono.Time // the origin's
 }
@@ -57,6 +58,6 @@ type Post struct {
 	Stream  media.StreamID
 	Message Message   // with the least serial number that it may have
 	By      mono.Time // by the origin's clock; it is refused after that
-	Earlier []Aged    // what the other origins have, and this one may lack because it has only just gone on air
+	Earlier []Aged    // what other nodes have, and this one may lack because it has only just gone on air
 	Copied  uint64    // the other origins have the messages up to this one
 }
