@@ -46,8 +46,11 @@ func (n *Node) openHTTPS() (err error) {
 	if i := slices.IndexFunc(p.announce, netip.Addr.Is4); i >= 0 {
 		address = p.announce[i]
 	}
-	ended := func(session string) bool { return n.door.SessionEnded(session) } // the relay gets its connections from the door's listener, which is served later
-	if n.relay, err = turnrelay.New(turnrelay.Config{Ring: n.ring, Ended: ended, Address: address, Most: relaysPerCore * n.machine.Host.Cores()}); err == nil {
+	config := turnrelay.Config{Ring: n.ring, Address: address, Most: relaysPerCore * n.machine.Host.Cores()}
+	// The relay gets its connections from the door's listener, which is served later.
+	config.Ended = func(session string) bool { return n.door.SessionEnded(session) }
+	config.Disowned = func(session string) bool { return n.door.SessionDisowned(session) }
+	if n.relay, err = turnrelay.New(config); err == nil {
 		n.onClose(n.relay.Close)
 	}
 	return err

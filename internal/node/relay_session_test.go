@@ -34,10 +34,6 @@ func TestADoorKnowsThatARelayedSessionHasEndedOnlyFromItsEdge(t *testing.T) {
 
 func TestARevokedViewersPassEndsAlthoughOneOfItsBackupsIsGone(t *testing.T) {
 	t.Parallel()
-	const reason = "the revoked session still counts"
-	if testkit.ExpectFailure(t, reason) {
-		return
-	}
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		door := c.add("origin", "origin", func(c *Config) { c.StateDir = t.TempDir() })
@@ -52,7 +48,30 @@ func TestARevokedViewersPassEndsAlthoughOneOfItsBackupsIsGone(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		_, _ = status.Client{URL: door.adminURL()}.Revoke(c.Context(), status.RevocationRequest{Holders: []string{"eve"}})
 		if time.Sleep(30 * time.Second); !door.door.SessionEnded(strings.TrimPrefix(*location.path.Load(), "/session/")) {
-			t.Error(reason)
+			t.Error("the revoked session still counts")
+		}
+	})
+}
+
+func TestALostEdgeEndsNoPassOfASessionThatPlays(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		door := c.add("origin", "origin")
+		edge := c.add("one", "edge")
+		backup := c.add("two", "edge")
+		c.publish(door, "game", 0)
+		time.Sleep(5 * time.Second)
+		var location firstLocation
+		c.play(c.watchOn(c.tokenFor("eve", token.Watch), door, "/whep/cup/game?edge=one", &location), time.Second)
+		session := strings.TrimPrefix(*location.path.Load(), "/session/")
+		backup.Close()
+		if time.Sleep(10 * time.Second); door.door.SessionEnded(session) {
+			t.Error("a session that plays gets no relay")
+		}
+		edge.Close()
+		if time.Sleep(10 * time.Second); !door.door.SessionEnded(session) {
+			t.Error("a session whose edges have all gone gets a relay")
 		}
 	})
 }

@@ -1,8 +1,8 @@
 # A relay's pass did not follow its session
 
-Ids: S10
+Ids: S10, and terms-5 of the first fix
 
-State: partly fixed
+State: fixed
 
 Found by: a model, reading the code against RFC 8656
 
@@ -18,5 +18,5 @@ Found by: a model, reading the code against RFC 8656
 
 **Tests.** `TestAPassLastsAsLongAsItsSession` and `TestARelayOutlastsItsSecret` in `control/turnrelay`.
 
-**Open.** A model tester of this fix (terms-5) revoked a viewer after one of its backups had been retired or killed. Its pass still opened a relay 32 s later, in 3 runs of 3. `SessionEnded` needs a "no" from every edge, even a drained one, and a pass no longer expires by itself.
-Counting a drained edge as a "no", and granting a relay after a day only on a "yes", were not tried. `TestARevokedViewersPassEndsAlthoughOneOfItsBackupsIsGone` is expected to fail.
+**Second fix.** A model tester (terms-5) revoked a viewer after one of its backups had been retired or killed. Its pass still opened a relay 32 s later, in 3 runs of 3, since that edge never said "no". A new relay now needs no word from an edge that gossip has given up, though a "yes" from it still counts. A relay in use still ends only on a "no" from all, or after 30 s of silence, since media may flow where calls do not.
+It costs a door that reaches none of a session's edges by calls or gossip that session's new relays. `TestARevokedViewersPassEndsAlthoughOneOfItsBackupsIsGone` and `TestALostEdgeEndsNoPassOfASessionThatPlays` are in `internal/node`.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,11 +23,27 @@ func (d *Door) needsRelay(r *http.Request, c caller, query url.Values) bool {
 	return d.config.Relays && r.TLS != nil && (failed || c.ticket.Relayed || query.Get("relay") == "1")
 }
 
-// SessionEnded reports whether all the edges that a relay's pass names say that they do not have its session.
-func (d *Door) SessionEnded(session string) bool {
+// SessionDisowned reports whether all the edges that a relay's pass names say that they do not have its session.
+func (d *Door) SessionDisowned(session string) bool {
 	edges, id, _ := strings.Cut(session, "/")
-	_, _, err := callAnyHolder(context.Background(), d, strings.Split(edges, holderSeparator), id, findCall, id)
-	return errors.Is(err, errNoSession)
+	return errors.Is(d.findAtAny(strings.Split(edges, holderSeparator), id), errNoSession)
+}
+
+// SessionEnded is SessionDisowned, but does not need the word of an edge that gossip has given up, which may never come.
+// A new relay would be of no use for reaching such an edge.
+func (d *Door) SessionEnded(session string) bool {
+	names, id, _ := strings.Cut(session, "/")
+	edges := strings.Split(names, holderSeparator)
+	present := slices.DeleteFunc(slices.Clone(edges), d.config.Members().IsAbsent)
+	return errors.Is(d.findAtAny(present, id), errNoSession) && (len(present) == len(edges) || d.findAtAny(edges, id) != nil)
+}
+
+func (d *Door) findAtAny(edges []string, session string) error {
+	if len(edges) == 0 {
+		return errNoSession
+	}
+	_, _, err := callAnyHolder(context.Background(), d, edges, session, findCall, session)
+	return err
 }
 
 // linkRelay names the address at which the client has just reached this door.

@@ -34,8 +34,10 @@ type Config struct {
 	Ring    *secret.Ring
 	Address netip.Addr // that clients are told their relay has. No edge sends to it but in answer to a check, so it need not be exact
 	Most    int        // relays at once
-	// Ended reports whether a session is known to be over. It may wait for other nodes.
+	// Ended reports whether no edge within reach has a session, which then gets no new relay. It may wait for other nodes.
 	Ended func(session string) bool
+	// Disowned reports whether a session is known to be over, which also ends the relays that it has.
+	Disowned func(session string) bool
 	// AskEvery is how often that is asked for a relay in use. Zero means the time after which a silent one ends.
 	AskEvery time.Duration
 }
@@ -100,12 +102,6 @@ func (r *Relay) passwordFor(from net.Addr, user string) (found string, ok bool) 
 	return found, found != ""
 }
 
-// ended reports whether the session of a user name that has shown its password is over.
-func (r *Relay) ended(user string) bool {
-	session := sessionOf(user)
-	return session != "" && r.config.Ended(session)
-}
-
 // follow closes a relay's socket once its session has ended, unless it is released first.
 func (r *Relay) follow(user string, socket io.Closer, released <-chan struct{}) {
 	for {
@@ -114,7 +110,7 @@ func (r *Relay) follow(user string, socket io.Closer, released <-chan struct{}) 
 			return
 		case <-time.After(cmp.Or(r.config.AskEvery, silentFor)):
 		}
-		if r.ended(user) {
+		if session := sessionOf(user); session != "" && r.config.Disowned(session) {
 			socket.Close()
 			return
 		}
@@ -210,7 +206,7 @@ func (allocator) AllocateConn(turn.AllocateConnConfig) (net.Conn, error) { retur
 
 // AllocatePacketConn lets no client choose its port. The library asks without a user when it looks for an even one.
 func (a allocator) AllocatePacketConn(request turn.AllocateListenerConfig) (net.PacketConn, net.Addr, error) {
-	if a.ended(request.UserID) {
+	if session := sessionOf(request.UserID); session != "" && a.config.Ended(session) {
 		return nil, nil, errors.New("the pass's session has ended")
 	}
 	a.mu.Lock()

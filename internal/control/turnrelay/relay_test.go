@@ -36,7 +36,7 @@ type door struct {
 
 func startDoor(t testing.TB, most int, divert bool) door {
 	sessions := new(endedSessions)
-	relay := testkit.Must(New(Config{Ring: testkit.Must(secret.Parse(secret.Generate())), Address: netip.MustParseAddr("127.0.0.1"), Most: most, Ended: sessions.has, AskEvery: 20 * time.Millisecond}))
+	relay := testkit.Must(New(Config{Ring: testkit.Must(secret.Parse(secret.Generate())), Address: netip.MustParseAddr("127.0.0.1"), Most: most, Ended: sessions.has, Disowned: sessions.has, AskEvery: 20 * time.Millisecond}))
 	t.Cleanup(relay.Close)
 	lender := httptest.NewTLSServer(nil) // of its certificate
 	defer lender.Close()
