@@ -7,7 +7,6 @@ godebug x509negativeserial=1
 
 require (
 	github.com/MicahParks/jwkset v0.11.4
-	github.com/MicahParks/keyfunc/v3 v3.9.2
 	github.com/abema/go-mp4 v1.8.0
 	github.com/alecthomas/kong v1.17.0
 	github.com/asticode/go-astits v1.17.0

@@ -24,7 +24,6 @@ The fixes of the API's `unreached` had no tester, and nor had the last commits o
 - About half a second can be missing where one overlapping take gives way to another, with a shorter hole or none.
 - A drain may not count a hole that is only in memory, and a restarted origin may release `recording.ready` on stale state. Both are from reading.
 - Two fleets' containers on one volume, with their secrets in the environment, may read each other's revocations and usage. Two voters with the same roles can swap directories when both get new host names.
-- A second key with the `kid` of another gets 401. If the JWKS takes 1.2 s or more, a new key can get 503.
 - An AV1 feed that is converted from its start lost 4 of 300 pictures.
 - Very late calls together with stalls of an edge and an origin froze viewers for up to 6.9 s. 46529776 did so in one of two such episodes.
 - Draining a full edge beside a full backup ends stock sessions that a kill would have kept.

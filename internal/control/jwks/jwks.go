@@ -17,7 +17,7 @@ import (
 
 	"github.com/MicahParks/jwkset"
 	"github.com/golang-jwt/jwt/v5"
-	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
 
 	"spillway.example/spillway/internal/base/statefile"
 	"spillway.example/spillway/internal/control/signal"
@@ -27,10 +27,14 @@ import (
 const (
 	// answerWithin is how long a token may wait for its key. That leaves its viewer time to hear a reason within 3 s.
 	answerWithin = 2500 * time.Millisecond
-	// leastPause is the time between two readings of a URL, however many tokens name keys that it lacks.
-	leastPause = answerWithin * 3 / 5
+	// readWithin is how long a reading may take. One that outlasts a token's wait serves that viewer's next try.
+	readWithin = 7 * time.Second
+	// leastPause is the mean time between readings of a URL, however many tokens name keys that it lacks. That of a file is filePause.
+	leastPause, filePause = answerWithin * 3 / 5, 10 * time.Millisecond
+	// readingsAtOnce may begin without that pause, so that a new key's first token has all its time for a slow site.
+	readingsAtOnce = 2
 	// refreshEvery is how often a URL is read otherwise. A removed key must be refused within a minute, even if a reading or two fail.
-	refreshEvery = 45 * time.Second
+	refreshEvery = 40 * time.Second
 	// retryEvery follows a reading that has failed.
 	retryEvery = 5 * time.Second
 )
@@ -44,9 +48,11 @@ type Set struct {
 	kept   *keys // the copy on disk, or nil. It may be of any age, so it counts only once a reading has failed
 	latest atomic.Pointer[reading]
 
-	saving  sync.Mutex
-	waiting singleflight.Group
-	mu      sync.Mutex // held through a reading
+	saving sync.Mutex
+	ration *rate.Limiter // of the readings that tokens ask for
+
+	mu   sync.Mutex // for storing latest too
+	next time.Time  // when the last reading that was asked for begins
 }
 
 // reading is the outcome of one attempt to read the source.
@@ -70,11 +76,12 @@ func Open(location, statePath string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Set{source: from}
+	s := &Set{source: from, ration: rate.NewLimiter(rate.Every(leastPause), readingsAtOnce)}
 	s.latest.Store(&reading{outdated: make(chan struct{})})
 	if from.url == nil {
+		s.ration.SetLimit(rate.Every(filePause))
 		_, err = s.Reload()
-		if read := s.latest.Load().keys; read != nil && (read.usable > 0 || len(read.skipped) == 0) {
+		if read := s.latest.Load().keys; read != nil && (len(read.usable) > 0 || len(read.skipped) == 0) {
 			err = nil
 		}
 		return s, err
@@ -89,8 +96,6 @@ func Open(location, statePath string) (*Set, error) {
 // Reload reads the source if that is due. It is for calling every second, and returns the latest reading's error,
 // or else a token.Doubt if the set has no keys, or some that cannot be used.
 func (s *Set) Reload() (changed bool, err error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	last, due := s.latest.Load(), refreshEvery
 	switch {
 	case s.source.url == nil:
@@ -112,14 +117,20 @@ func (s *Set) Reload() (changed bool, err error) {
 	return changed, nil
 }
 
-// read needs the lock.
+// read may overlap with other readings. The one that began last counts.
 func (s *Set) read() (changed bool) {
-	last, next := s.latest.Load(), &reading{began: time.Now(), outdated: make(chan struct{})}
-	ctx, cancel := context.WithTimeout(context.Background(), answerWithin)
+	next := &reading{began: time.Now(), outdated: make(chan struct{})}
+	ctx, cancel := context.WithTimeout(context.Background(), readWithin)
 	defer cancel()
 	text, err := s.source.read(ctx)
 	if err == nil {
 		next.keys, err = parse(text)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := s.latest.Load()
+	if next.began.Before(last.began) {
+		return false
 	}
 	if err != nil {
 		next.keys, next.problem = cmp.Or(last.keys, s.kept), fmt.Errorf("%v: %w", s.source, err)
@@ -153,6 +164,7 @@ func (s *Set) Verify(check func(jwt.Keyfunc) error) error {
 		}
 		if late == nil {
 			late = time.After(answerWithin)
+			s.readAfter(came)
 		} else if !last.began.Before(came) {
 			if last.problem != nil {
 				return errUnread
@@ -163,18 +175,19 @@ func (s *Set) Verify(check func(jwt.Keyfunc) error) error {
 		case <-late:
 			return errUnread
 		case <-last.outdated:
-		case <-s.waiting.DoChan("", s.readSoon):
 		}
 	}
 }
 
-func (s *Set) readSoon() (any, error) {
+// readAfter sees to it that a reading begins at a given time or later.
+func (s *Set) readAfter(at time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.source.url != nil {
-		time.Sleep(leastPause - time.Since(s.latest.Load().began))
+	if !s.next.After(at) {
+		wait := s.ration.Reserve().Delay()
+		s.next = time.Now().Add(wait)
+		time.AfterFunc(wait, func() { s.read() })
 	}
-	return s.read(), nil
 }
 
 // Doubt implements token.PublicKeys.

@@ -36,6 +36,7 @@ func setOf(ids ...string) string {
 type site struct {
 	body     atomic.Value
 	requests atomic.Int64
+	slowness time.Duration
 }
 
 const hangs, fails = "hangs", "fails"
@@ -43,7 +44,9 @@ const hangs, fails = "hangs", "fails"
 func (s *site) RoundTrip(r *http.Request) (*http.Response, error) {
 	s.requests.Add(1)
 	w, body := httptest.NewRecorder(), s.body.Load().(string)
-	switch time.Sleep(100 * time.Millisecond); {
+	switch time.Sleep(100*time.Millisecond + s.slowness); {
+	case r.Context().Err() != nil:
+		return nil, r.Context().Err()
 	case body == hangs:
 		<-r.Context().Done()
 		return nil, r.Context().Err()

@@ -1,7 +1,6 @@
 package jwks
 
 import (
-	"context"
 	"crypto/rsa"
 	"encoding/json"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/MicahParks/jwkset"
-	"github.com/MicahParks/keyfunc/v3"
 	"github.com/golang-jwt/jwt/v5"
 )
 
@@ -23,8 +21,7 @@ const (
 // keys is one content of a source.
 type keys struct {
 	text    []byte
-	finder  keyfunc.Keyfunc
-	usable  int
+	usable  []jwkset.JWK
 	skipped []string // each key for signatures that is not usable, with the cause
 }
 
@@ -39,7 +36,6 @@ func parse(text []byte) (*keys, error) {
 		return nil, fmt.Errorf(`it is no JWKS, which is JSON like {"keys": [...]}: %w`, err)
 	}
 	parsed := &keys{text: text}
-	var usable []jwkset.JWK
 	for i, raw := range set.Keys {
 		var members jwkset.JWKMarshal
 		if err = json.Unmarshal(raw, &members); members.USE == jwkset.UseEnc {
@@ -53,15 +49,9 @@ func parse(text []byte) (*keys, error) {
 			parsed.skipped = append(parsed.skipped, fmt.Sprintf("key %d (kid %.64q) is left out: %s", i+1, members.KID, strings.ReplaceAll(err.Error(), "\n", ": ")))
 			continue
 		}
-		usable = append(usable, key)
+		parsed.usable = append(parsed.usable, key)
 	}
-	storage := jwkset.NewMemoryStorage()
-	if err := storage.KeyReplaceAll(context.Background(), usable); err != nil {
-		return nil, err
-	}
-	parsed.usable = len(usable)
-	parsed.finder, err = keyfunc.New(keyfunc.Options{Storage: storage})
-	return parsed, err
+	return parsed, nil
 }
 
 // publicKey ignores a key's certificates and their digests. They prove nothing here, and some providers write them wrongly.
@@ -74,18 +64,25 @@ func publicKey(members jwkset.JWKMarshal) (jwkset.JWK, error) {
 	return key, err
 }
 
-// find is a jwt.Keyfunc.
+// find is a jwt.Keyfunc. It returns every key that fits, since keys may share an id (RFC 7517, section 4.5).
 func (k *keys) find(token *jwt.Token) (any, error) {
-	if k.usable == 0 {
+	var found jwt.VerificationKeySet
+	id, named := token.Header[jwkset.HeaderKID]
+	for _, key := range k.usable {
+		if members := key.Marshal(); (!named || id == members.KID) && (members.ALG == "" || token.Header["alg"] == members.ALG.String()) {
+			found.Keys = append(found.Keys, key.Key())
+		}
+	}
+	if len(found.Keys) == 0 {
 		return nil, jwkset.ErrKeyNotFound
 	}
-	return k.finder.Keyfunc(token)
+	return found, nil
 }
 
 // flaws returns what an operator must know of the set, or "".
 func (k *keys) flaws() string {
 	var flaws []string
-	if k.usable == 0 {
+	if len(k.usable) == 0 {
 		flaws = append(flaws, "it has no public key for RS256, ES256 or EdDSA, so all of the site's tokens are refused")
 	}
 	return strings.Join(append(flaws, k.skipped[:min(len(k.skipped), mostNamed)]...), "; ")

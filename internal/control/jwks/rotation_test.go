@@ -111,6 +111,40 @@ func TestACrowdWithANewKeyWaitsForOneReading(t *testing.T) {
 	})
 }
 
+func TestKeysThatShareAnIDAllHold(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site, path string) {
+		s.body.Store(published([]int{1, 4, 7}))
+		set := testkit.Must(Open(location, path))
+		for key, good := range map[int]bool{1: true, 4: true, 7: true, 10: false} {
+			if err := show(set, key, true); (err == nil) != good {
+				t.Errorf("a token of key %d gets %v", key, err)
+			}
+		}
+	})
+}
+
+func TestANewKeyHoldsAtOnceAtASlowSite(t *testing.T) {
+	for _, slowness := range []time.Duration{1200 * time.Millisecond, 2300 * time.Millisecond} {
+		simulate(t, func(t *testing.T, s *site, path string) {
+			s.slowness = slowness
+			set := testkit.Must(Open(location, path))
+			go want(t, set, "first", nil)
+			time.Sleep(50 * time.Millisecond) // that reading is under way, and has the old keys
+			s.body.Store(setOf("first", "second"))
+			want(t, set, "second", nil)
+		})
+	}
+}
+
+func TestASiteThatIsSlowerThanATokensWaitServesItsNextTry(t *testing.T) {
+	simulate(t, func(t *testing.T, s *site, path string) {
+		s.slowness = 4 * time.Second
+		set := testkit.Must(Open(location, path))
+		want(t, set, "first", errUnread)
+		want(t, set, "first", nil)
+	})
+}
+
 func TestAKeyThatIsLeftOutIsNamed(t *testing.T) {
 	simulate(t, func(t *testing.T, _ *site, path string) {
 		if _, err := testkit.Must(Open(location, path)).Reload(); !token.IsDoubt(err) || !strings.Contains(err.Error(), `(kid "short") is left out: an RSA key needs 2,048 bits`) {
