@@ -8,9 +8,10 @@
 
 | Viewer | Asks |
 |---|---|
-| It has no picture, its layer has stopped, or it has lost the keyframe that it waited for | At once |
+| It has no picture, or its layer has stopped | At once |
 | Its last session still plays | Not at all, unless the keyframe is overdue |
-| Any other | After four groups of one length, and only from 0.6 s into a group until 0.8 s before its end |
+| It has lost the keyframe that it waited for | As any other, but it may draw up to two rations early |
+| Any other | Once in 12 s, counted from any keyframe off the beat, and only from 0.6 s into a group until 0.8 s before its end |
 
 A request that must wait is kept, and made if the keyframe does not come. An edge whose viewers are mostly troubled, or that is not well, spends no ration.
 
@@ -50,8 +51,18 @@ At 45% loss the ration did cost, because the keyframe that a viewer waits for is
 | Everybody | 10 |
 | A viewer who has kept asking for 2.1 s | 30 |
 | For 1.2 s. But most viewers who lose a frame early in a group would then ask late in it, which is worst for movers | 11 |
-| A viewer who asks again just after the keyframe that it waited for. This was chosen | 7 |
+| A viewer who asks again just after the keyframe that it waited for. This was chosen at first | 7 |
 
-A large audience with many such links can therefore still keep the request spent. The figures above were measured before this exception.
+That exception let [one viewer spend every request](bugs/one-viewer-spends-every-request.md). Such a viewer now only draws later rations early, so the rate stays bounded. The same 600 runs gave these stalls.
+
+| A viewer who has lost the keyframe that it waited for | Stalls | Its requests in the first minute |
+|---|---|---|
+| Needs no ration | 8 | Every one |
+| Is like any other | 63 | 6 |
+| Draws one ration of 10 s early | 34 | Up to 7 |
+| **Draws two rations of 12 s early** | 18 | Up to 7, and then 5 |
+| Draws any number early, but keeps to the middle of a group | 14 | Nearly every one |
+
+The first two tables were measured with a ration of about 10 s, and without this exception.
 
 **Not done.** Where keyframes are rarer, a move for balance still asks for one, since it could otherwise never be made.

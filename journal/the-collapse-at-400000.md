@@ -73,7 +73,7 @@ The flaws were 7 holes, 109 broken chains and 2 damaged frames, all on witnesses
 
 What stands between this and a pass:
 
-- **A dead edge's viewers wait too long.** The p99 of 3.0 s is against 1.9 s in 1483a7da. The long term is the likely cause, and that was not traced in these records.
+- **A dead edge's viewers wait too long.** The p99 of 3.0 s is against 1.9 s in 1483a7da. That was not traced in these records. The simulation later showed gaps of that length, when [one backup asked for a keyframe too early for another](bugs/backups-miss-a-movers-keyframe.md).
 - **3,125 viewers froze within one session,** on many edges, and 2,123 had a second gap at the origin's death.
 - **2,615 had too low a bitrate,** and 0.55% left a healthy edge. Neither was traced.
 - **212 had no video for the rest of the run.** The judge excuses 192 that no surviving backup covered. The other 20 break P5.

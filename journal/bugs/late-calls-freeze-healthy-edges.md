@@ -14,7 +14,7 @@ A late call that carried introductions is followed by a bare renewal. A backup c
 
 In three zones, an edge whose calls were all late also raised its flags and asked our clients for new sessions, which were slower than its verdicts. An edge that waits for its backup at home too now leaves the verdicts their time first.
 
-**Cost.** A busy edge's viewers wait 0.7 s longer when it dies. Sessions have no backup while its pact rests.
+**Cost.** A busy edge's viewers wait 0.7 s longer for audio when it dies, and [0.9 s longer for video](backups-miss-a-movers-keyframe.md). Sessions have no backup while its pact rests.
 
 **What is left.**
 

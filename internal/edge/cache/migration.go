@@ -195,13 +195,15 @@ func (c *Cursor) continues() bool {
 	return place != nil && name != 0 && place.Name == name && cmp.Or(place.Seen.Name, name) == name
 }
 
-// backupsApart is the most by which one edge's backups differ on when it stopped: a renewal's interval, and some jitter.
-// A keyframe that one asked for sooner would come too early for another, whose viewers would wait 2 s for the next.
-const backupsApart = lease.RenewInterval + 30*time.Millisecond
+// backupsApart returns by how much backups may differ on when an edge stopped: a renewal's interval and some jitter, and where
+// calls may be late, a late renewal. A keyframe that one asked for sooner would come too early for another, whose viewers would wait 2 s for the next.
+func (p *Place) backupsApart() time.Duration {
+	return lease.RenewInterval + 30*time.Millisecond + p.Margin/3
+}
 
 // needsNoKeyframe reports whether a migrated cursor has yet to learn which keyframes it may use, or has one to begin at.
 func (c *Cursor) needsNoKeyframe(now mono.Time, layer *Track) bool {
-	return c.migrated != nil && !c.begun && (c.lastSent != nil || now < c.came.Add(backupsApart) || c.placed() && layer.keyAfter(c.position) != nil)
+	return c.migrated != nil && !c.begun && (c.lastSent != nil || now < c.came.Add(c.migrated.backupsApart()) || c.placed() && layer.keyAfter(c.position) != nil)
 }
 
 // MissedKeyframe reports whether a migrated cursor must pass over a keyframe that came as the last edge

@@ -15,9 +15,11 @@ import (
 const (
 	// Keyframes are frequent if they are no further apart than shortGroup.
 	shortGroup = 2*media.Second + beatTolerance
-	// A routine request follows calmGroups groups of one length, which is about once in 10 s.
-	calmGroups = 4
-	// It goes from routineFrom into a group until the next keyframe is dueAnyway. With a sender that keeps
+	// The ration is one keyframe off the beat in rationEvery, whoever has asked for it.
+	rationEvery = 12 * media.Second
+	// A viewer who has lost the keyframe that it waited for may draw it so much sooner.
+	mostEarly = 2 * rationEvery
+	// Its request goes from routineFrom into a group until the next keyframe is dueAnyway. With a sender that keeps
 	// its beat, a viewer who fails over at any later moment then waits for no more than 1.4 s.
 	routineFrom, dueAnyway = 6 * media.Second / 10, 8 * media.Second / 10
 	// A viewer who lacks a keyframe asks at least once in asksEvery, and shows within retryWithin that it has lost the one that it got.
@@ -29,38 +31,53 @@ const (
 // rhythm is how a layer's keyframes have lately come. The track's writer notes that.
 type rhythm struct {
 	frequent atomic.Bool
-	resting  atomic.Int32 // the groups that must follow evenly before a routine request
+	spent    atomic.Pointer[ration] // the last; nil if none has been
 }
 
-// note takes the lengths of the latest group and of the one before, which is zero if there was none.
-func (r *rhythm) note(group, previous media.Position) {
+// ration is a keyframe that came off the beat, and the position from which the next is due.
+type ration struct{ at, next media.Position }
+
+// note takes a keyframe's position, and the lengths of the group that it ends and of the one before, which is zero if there was none.
+func (r *rhythm) note(key, group, previous media.Position) {
 	r.frequent.Store(group <= shortGroup)
-	if previous != 0 && max(group-previous, previous-group) > beatTolerance {
-		r.resting.Store(calmGroups - 1)
-	} else {
-		r.resting.Store(max(r.resting.Load()-1, 0))
+	if wait, lately := r.untilRation(key); previous-group > beatTolerance && !lately { // one request can cut two groups short
+		r.spent.Store(&ration{key, key + rationEvery + min(wait, mostEarly)})
 	}
 }
 
+// untilRation returns how far off the next is, and whether the last was spent so lately that the sender cannot have been asked again.
+func (r *rhythm) untilRation(from media.Position) (wait media.Position, lately bool) {
+	if last := r.spent.Load(); last != nil {
+		return max(last.next-from, 0), from-last.at <= shortGroup
+	}
+	return 0, false
+}
+
 // onBeat reports whether the layer's keyframes are frequent, and the next is not overdue. If so, it reports whether the ration allows a request.
-func (t *Track) onBeat() (frequent, rationed bool) {
+// A pressing one may draw it early. Later ones then come no sooner, so no viewer can raise the rate of requests.
+func (t *Track) onBeat(pressing bool) (frequent, rationed bool) {
 	key := t.key.Load()
 	if key == nil || !t.rhythm.frequent.Load() {
 		return false, false
 	}
-	age := t.newest.Load().Position - key.Position
-	return age <= shortGroup, t.rhythm.resting.Load() == 0 && age >= routineFrom && t.untilKeyframe() > dueAnyway
+	newest := t.newest.Load().Position
+	age, left := newest-key.Position, t.untilKeyframe()
+	wait, lately := t.rhythm.untilRation(newest)
+	if pressing && !lately { // after a requested keyframe, the next is expected too soon
+		wait, left = wait-mostEarly, max(left, shortGroup-beatTolerance-age)
+	}
+	return age <= shortGroup, wait <= 0 && age >= routineFrom && left > dueAnyway
 }
 
 // waitsForBeat reports whether the viewer must leave the sender's one request to those who have no picture.
 func (c *Cursor) waitsForBeat(now mono.Time, layer *Track) bool {
-	switch frequent, rationed := layer.onBeat(); {
+	switch frequent, rationed := layer.onBeat(c.asksInVain(now)); {
 	case !frequent:
 		return false
 	case c.track == nil:
 		return !c.begun && c.seen.Age == media.StillPlaying // its last session goes on until then
 	default:
-		return (!rationed && !c.asksInVain(now) || c.store.Troubled.Load()) && c.track.Running(now)
+		return (!rationed || c.store.Troubled.Load()) && c.track.Running(now)
 	}
 }
 
@@ -73,7 +90,7 @@ func (c *Cursor) KeyframeAtHand() bool {
 // Lose notes that the viewer has asked for a keyframe.
 func (c *Cursor) Lose(now mono.Time) { c.lost, c.askedAt = true, now }
 
-// asksInVain reports whether the viewer asks although it has been sent a keyframe since it last did. It has lost that too, and has no picture, just as a mover has none.
+// asksInVain reports whether the viewer asks although it has been sent a keyframe since it last did. It has lost that too, and would freeze for a second group.
 func (c *Cursor) asksInVain(now mono.Time) bool { return c.lost && now < c.retryUntil }
 
 // LostLayer returns the layer on which to pass that request on, once its turn has come. Otherwise it returns nil.

@@ -4,10 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"spillway.example/spillway/internal/edge/lease"
 	"spillway.example/spillway/internal/media"
 )
 
-// Another viewer asks in every frame, and the sender answers at once and keeps its beat.
+// The viewer asks in every frame, and the sender answers at once and keeps its beat.
 func TestRoutineRequestsGetOnlyARationWhereKeyframesAreFrequent(t *testing.T) {
 	const period = 100
 	layer := &layerPlan{period: period}
@@ -17,7 +18,6 @@ func TestRoutineRequestsGetOnlyARationWhereKeyframesAreFrequent(t *testing.T) {
 	w.aim(0)
 	requests := 0
 	for s.frame < 32*period {
-		w.retryUntil = 0
 		if w.Lose(s.now); w.KeyframeRequest(s.now) != nil {
 			if requests++; s.frame%period < period*3/10 || s.frame%period > period*6/10 {
 				t.Errorf("it asked %v into a group", time.Duration(s.frame%period)*frameTime)
@@ -88,15 +88,57 @@ func TestAChangeAmidFrequentKeyframesAsksOnlyWellClearOfBoth(t *testing.T) {
 	}
 }
 
-func TestAViewerWhoLosesTheKeyframeThatItWaitedForNeedsNoRation(t *testing.T) {
-	s := newShow(t, &layerPlan{period: 50})
-	w := s.join(nil)
-	s.run(110, w)
-	w.aim(0)
-	for w.Lose(s.now); w.KeyframeRequest(s.now) == nil && s.frame < 400; w.Lose(s.now) {
-		s.run(1, w)
+func TestAViewerWhoLosesTheKeyframeThatItWaitedForDrawsTheNextRationEarly(t *testing.T) {
+	for lostItToo, want := range map[bool]int{true: 1, false: 0} {
+		layer := &layerPlan{period: 100}
+		s := newShow(t, layer)
+		w := s.join(nil)
+		s.run(210, w)
+		w.aim(0)
+		layer.at = 35 // which spends the ration
+		s.run(80, w)
+		layer.at = 0
+		if s.run(100, w); lostItToo {
+			w.Lose(s.now)
+		}
+		s.run(20, w)
+		requests := 0
+		for w.Lose(s.now); s.frame%100 < 90; s.run(1, w) {
+			if w.KeyframeRequest(s.now) != nil {
+				requests++
+			}
+		}
+		if requests != want {
+			t.Errorf("having lost the last keyframe too (%v), it asked %d times", lostItToo, requests)
+		}
 	}
-	if s.frame < 150 || s.frame > 152 {
-		t.Errorf("it asked at frame %d, and the keyframe was frame 150", s.frame)
+}
+
+// Two backups can have heard the dead edge last 300 ms apart, if one renewal was late or two edges failed.
+func TestUnderALongTermNoBackupAsksForAKeyframeThatAnotherCouldNotUse(t *testing.T) {
+	const apart = 15 // frames
+	layer := &layerPlan{period: 1000}
+	s := newShow(t, layer)
+	s.run(100)
+	migrate := func() *watcher {
+		w := s.join(nil)
+		w.Cursor = new(MigratedCursor(s.now, &s.Store, game, Place{After: new(uint32(layer.previousSent.Position)), Name: s.name, Margin: lease.Margin(0)}, false))
+		return w
+	}
+	backups := []*watcher{migrate()}
+	for began := s.frame; s.frame < began+50; s.run(1, backups...) {
+		if s.frame == began+apart {
+			backups = append(backups, migrate())
+		}
+		for _, w := range backups {
+			if w.aim(0); w.KeyframeRequest(s.now) != nil && layer.at == 0 { // the sender answers only once
+				layer.at = s.frame
+			}
+		}
+	}
+	for i, w := range backups {
+		if len(w.frames) == 0 {
+			t.Errorf("the viewer of backup %d has no picture", i+1)
+		}
 	}
 }

@@ -178,7 +178,7 @@ func (t *Track) add(now mono.Time, frame *media.Frame, lender *lender) {
 			group := f.Position - last.Position
 			t.nextKey.Store(int64(f.Position + min(group, cmp.Or(t.group, group))))
 			t.offBeat.Store(max(group-t.group, t.group-group) > beatTolerance)
-			t.rhythm.note(group, t.group)
+			t.rhythm.note(f.Position, group, t.group)
 			t.group = group
 		}
 	}
