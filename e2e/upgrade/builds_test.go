@@ -20,7 +20,6 @@ var checkout = testkit.Must(filepath.Abs("../.."))
 
 // nextRelease makes a later release of this one. Each edit inserts some code behind a text that occurs once in a file of internal/.
 var nextRelease = []struct{ file, behind, code string }{
-	{"control/protocol/version.go", "oldest Version = ", "1 + "},
 	{"control/protocol/version.go", "newest Version = ", "1 + "},
 	{"node/version.go", "var release string", ` = "next"`},
 

@@ -47,8 +47,6 @@ type Config struct {
 	Migrated func(session string, request signal.WatchRequest, inherited signal.Inheritance)
 	// ManyStreams reports whether the fleet packs audiences onto home edges. It may be nil.
 	ManyStreams func() bool
-	// OlderNodes reports whether the fleet has nodes of protocol 5, which know only a stream's first ladder. It may be nil.
-	OlderNodes func() bool
 	// RotatedWithin reports whether a secret has been removed so lately. It may be nil.
 	RotatedWithin func(time.Duration) bool
 }
@@ -103,7 +101,7 @@ func New(config Config) *Edge {
 	e.control.controller.LowersWhenFull, e.control.seatBitrate = config.LowersWhenFull, float64(config.SeatBitrate)
 	e.control.senders = sender.Shared{
 		Source: &e.Source, Tariff: sender.Tariff{LeastCharge: config.Endpoint.LeastCharge(), Exact: config.Bitrate > 0, Unpadded: config.Endpoint.HasRings()}, Stated: e.control.controller.Stated,
-		JoinsWait: config.Joins.Backlogged, BookExtra: e.ledger.bookExtra, BookStart: e.ledger.bookStart, RoomForLine: e.roomForLine, OlderNodes: config.OlderNodes,
+		JoinsWait: config.Joins.Backlogged, BookExtra: e.ledger.bookExtra, BookStart: e.ledger.bookStart, RoomForLine: e.roomForLine,
 	}
 	e.control.init(shards)
 	e.standing.init(e.seats)

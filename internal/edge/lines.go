@@ -7,7 +7,6 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/sender"
-	"spillway.example/spillway/internal/media"
 )
 
 // Choose changes what a viewer wants on its lines, or adds some, and returns how many it then has.
@@ -42,13 +41,4 @@ func (v *viewer) choose(now mono.Time, choice signal.Choice) (lines int, err err
 	}
 	v.edge.roster.charge(v)
 	return v.sender.Lines(), err
-}
-
-// Add implements backup.Standby.
-func (s standby) Add(broadcast string, streams []string) {
-	parts := make([]part, len(streams))
-	for i, stream := range streams {
-		parts[i] = part{media.StreamID{Broadcast: broadcast, Stream: stream}, true, true}
-	}
-	s.held.add(parts)
 }

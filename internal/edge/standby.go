@@ -238,11 +238,15 @@ func (e *Edge) SenderHeardAt(d *backup.Description) mono.Time {
 	return 0
 }
 
-// KeepsUp implements backup.Edge.
-func (e *Edge) KeepsUp(d *backup.Description, lags []time.Duration) bool {
+// SetLines implements backup.Standby.
+func (s standby) SetLines(added []string, dropped []int) { s.held.set(added, dropped) }
+
+// KeepsUp implements backup.Standby.
+func (s standby) KeepsUp(lags []time.Duration) bool {
 	const hidden = 300 * time.Millisecond // by a viewer's buffer
-	for i, lag := range lags[:min(len(lags), len(d.Streams))] {
-		if lag >= 0 && e.Lag(mono.Now(), media.StreamID{Broadcast: d.Broadcast, Stream: d.Streams[i]}) > lag+hidden {
+	lines := s.held.allLines()
+	for i, lag := range lags[:min(len(lags), len(lines))] {
+		if lag >= 0 && s.edge.Lag(mono.Now(), lines[i].stream) > lag+hidden {
 			return false
 		}
 	}

@@ -57,11 +57,15 @@ type streamCounts struct {
 
 // heldStreams keeps one backed-up session's streams at the edge.
 type heldStreams struct {
-	edge  *Edge
-	stock int64 // one if its client may never ask again
+	edge      *Edge
+	stock     int64 // one if its client may never ask again
+	broadcast string
+	offered   int // how many lines its offer has
 
-	mu    sync.Mutex
-	parts []part // nil once they are released
+	mu      sync.Mutex
+	lines   []part
+	dropped []int
+	parts   []part // of the other lines; nil once they are released
 }
 
 func (e *Edge) holdStreams(d *backup.Description) *heldStreams {
@@ -70,7 +74,7 @@ func (e *Edge) holdStreams(d *backup.Description) *heldStreams {
 		parts[i] = part{media.StreamID{Broadcast: d.Broadcast, Stream: stream}, i < len(parts)-d.NoVideo, i < len(parts)-d.NoAudio}
 	}
 	e.hold(parts)
-	held := &heldStreams{edge: e, parts: parts}
+	held := &heldStreams{edge: e, broadcast: d.Broadcast, offered: len(parts), lines: parts, parts: parts}
 	if d.Stagger >= backup.NeverAsks {
 		held.stock = 1
 	}
@@ -84,15 +88,32 @@ func (e *Edge) hold(parts []part) {
 	}
 }
 
-// add holds those of some parts that are not held yet.
-func (h *heldStreams) add(parts []part) {
+// set takes the streams of the lines beyond the offer's, and holds those of all lines that are not dropped.
+func (h *heldStreams) set(added []string, dropped []int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if before := h.parts; before != nil {
-		h.parts = slices.Concat(before, slices.DeleteFunc(parts, func(p part) bool { return slices.Contains(before, p) }))
-		h.edge.hold(h.parts)
-		h.edge.backedUp.add(before, -1)
+	known := len(h.lines) - h.offered
+	if h.parts == nil || len(added) < known || len(added) == known && slices.Equal(dropped, h.dropped) { // lines only grow in number, so fewer are old news
+		return
 	}
+	for _, stream := range added[known:] {
+		h.lines = append(h.lines, part{media.StreamID{Broadcast: h.broadcast, Stream: stream}, true, true})
+	}
+	before := h.parts
+	h.parts, h.dropped = []part{}, dropped
+	for i, p := range h.lines {
+		if !slices.Contains(dropped, i) {
+			h.parts = append(h.parts, p)
+		}
+	}
+	h.edge.hold(h.parts)
+	h.edge.backedUp.add(before, -1)
+}
+
+func (h *heldStreams) allLines() []part {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.lines
 }
 
 // release may be called more than once.

@@ -56,6 +56,22 @@ func TestLinesMigrateAsTheViewerLeftThem(t *testing.T) {
 	})
 }
 
+func TestABackupLetsGoOfTheStreamsThatAViewerHasDropped(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		f := newMigratingFleet(t)
+		viewer := f.watch(f.origin, "/whep/cup/game?edge=near-1")
+		f.awaitCovered(f.edges[0])
+		for _, stream := range []string{"bench", "game"} {
+			testkit.Must(0, viewer.SetWishes(f.Context(), client.Wish{Stream: stream}))
+			time.Sleep(2 * time.Second)
+			if needed, _ := f.edges[1].edge.Watched(); !slices.Equal(needed, []media.StreamID{{Broadcast: "cup", Stream: stream}}) {
+				t.Errorf("the viewer watches %s, and its backup needs %v", stream, needed)
+			}
+		}
+	})
+}
+
 func (c *cluster) tokenForGame() string {
 	return testkit.Must(token.Sign(testkit.Must(secret.Load(c.secretFile)), token.Scope{Action: token.Watch, Broadcast: "cup", Stream: "game"}, time.Now().Add(time.Hour)))
 }

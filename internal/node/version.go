@@ -21,8 +21,3 @@ func Version() string {
 
 // ProtocolInUse returns the version of the protocol that the node writes to other nodes.
 func (n *Node) ProtocolInUse() protocol.Version { return n.protocol.Stamp().Version }
-
-// hasOlderNodes reports whether some live member knows only one ladder of a stream.
-func (n *Node) hasOlderNodes() bool {
-	return n.protocol.Common().Newest < protocol.SeveralCodecs
-}

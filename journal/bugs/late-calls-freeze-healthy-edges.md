@@ -22,6 +22,5 @@ In three zones, an edge whose calls were all late also raised its flags and aske
 - Leases travel with the renewals. At an edge that has few backups and uses over two thirds of its processor, they can take a call that is 400 ms late past the term. `TestKnownIssues/leases-add-to-late-calls` is expected to fail.
 - On a busy edge, renewals still run on the threads that yield to the shards. Go cannot favour a goroutine that waits for a socket, and [a favoured thread for the feed](../keyframe-round.md) did harm.
   Each step of a join already lets waiting work go first, and an edge has the long term from 15% of its processor, where the threads yield from 40%.
-- An arbiter keeps about 50 bytes for each pair of backups of each edge that has failed. It can forget none safely without a way to know that a process has ended.
 
 **Tests.** The schedules `late-calls-at-busy-edges`, `late-calls-at-quiet-edges`, `late-calls-and-a-dead-edge` and `late-hosts`. `peer/rest_test.go`, `TestALateCallWithIntroductionsIsFollowedByABareRenewal` and `TestAnOwnerThatHasGoneCostsNoStepsAndOpensNoOldPact`.

@@ -60,7 +60,8 @@ func fill[T any](message T, random *rand.Rand) T {
 }
 
 func describe(t *testing.T, data []byte) (values []string) {
-	message, err := Parse(data)
+	const recordedIn = 5 // whose fields every later version has kept
+	message, err := Decoder{Protocol: protocol.NewAgreement(protocol.Range{Oldest: recordedIn, Newest: protocol.ThisRelease().Newest})}.Parse(data)
 	if err != nil {
 		t.Fatalf("%x: %v. %s", data, err, testkit.GoldenAdvice)
 	}

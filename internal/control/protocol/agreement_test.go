@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"math/rand/v2"
 	"strings"
 	"testing"
@@ -74,6 +75,17 @@ func TestANodeThatSomeMemberCannotReadIsRefusedAndChangesNothing(t *testing.T) {
 		if settle(a, []Range{second}, []Range{member}); a.Admit(stranger) != nil {
 			t.Errorf("%v is still refused when %v has gone", stranger, member)
 		}
+	}
+}
+
+// Release 0.7.1 would ignore the limits of tokens. Release 0.8.0 begins in the version that it shares with that one.
+func TestThisReleaseSharesAFleetOnlyWithThePreviousOne(t *testing.T) {
+	beforePrevious, previous, own := Range{5, 5}, NewAgreement(Range{5, 6}), NewAgreement(ThisRelease())
+	if err := own.Admit(beforePrevious); err == nil || !strings.Contains(err.Error(), "one release at a time") {
+		t.Errorf("a node of 0.7.1 gets %v", err)
+	}
+	if err := errors.Join(previous.Accept(own.Stamp()), own.Accept(previous.Stamp())); err != nil {
+		t.Errorf("beside a node of 0.8.0: %v", err)
 	}
 }
 

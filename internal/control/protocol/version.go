@@ -14,7 +14,7 @@ type Version int
 
 // The versions that this release reads and writes. The oldest must be no later than the previous release's newest.
 const (
-	oldest Version = 5
+	oldest Version = 6
 	newest Version = 6
 )
 
@@ -67,6 +67,3 @@ type Stamp struct {
 	Version Version // in which the message is written
 	Sender  Range
 }
-
-// SeveralCodecs is the first version whose nodes know AV1, and more than one ladder of a stream.
-const SeveralCodecs Version = 6

@@ -29,12 +29,13 @@ func (fakeEdge) Candidates() []transport.Candidate { return make([]transport.Can
 func (fakeEdge) TakeOver(Migration) error          { time.Sleep(seatingTime); return nil }
 func (fakeEdge) HoldsSeat(string) bool             { return false }
 
-func (fakeEdge) SenderHeardAt(*Description) mono.Time       { return mono.Now() }
-func (fakeEdge) KeepsUp(*Description, []time.Duration) bool { return true }
-func (fakeEdge) ReadFlag(*transport.FlagReading)            {}
-func (fakeEdge) AnsweredAt() mono.Time                      { return mono.Now() }
-func (fakeEdge) Close()                                     {}
-func (fakeEdge) ExpectCheck()                               {}
+func (fakeEdge) SenderHeardAt(*Description) mono.Time { return mono.Now() }
+func (fakeEdge) KeepsUp([]time.Duration) bool         { return true }
+func (fakeEdge) SetLines([]string, []int)             {}
+func (fakeEdge) ReadFlag(*transport.FlagReading)      {}
+func (fakeEdge) AnsweredAt() mono.Time                { return mono.Now() }
+func (fakeEdge) Close()                               {}
+func (fakeEdge) ExpectCheck()                         {}
 func (e fakeEdge) StandBy(_ *Description, watcher transport.StandbyWatcher) (Standby, error) {
 	watcher.Reached(make([]udp.Ends, 1))
 	return e, nil
@@ -173,7 +174,7 @@ func TestAnOwnerLearnsOfAViewerThatAnswersBeforeTheBackupHasReplied(t *testing.T
 func TestARequestWaitsWhileItsSessionIsBetweenTwoEdges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t)
-		for !r.cover.HandOver(mono.Now(), r, r, Motive{}, nil) {
+		for !r.cover.HandOver(mono.Now(), r, r, Motive{}, Proposal{}) {
 			r.step()
 		}
 		began := time.Now()

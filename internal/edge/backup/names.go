@@ -31,6 +31,8 @@ type (
 	Stream = message.Stream
 	// Overlap ties it to a session that replaces it.
 	Overlap = message.Overlap
+	// Proposal asks a backup whether it could serve it now.
+	Proposal = message.Proposal
 )
 
 type (

@@ -42,9 +42,9 @@ type Config struct {
 // Service is one node's part in migrations: as an owner, a backup and an arbiter.
 type Service struct {
 	config Config
-	self   lease.Process
-	edge   Edge // nil if the node only arbitrates
-	shards int  // the edge's
+	self   lease.Process // only a node that has no edge changes it, under the lock
+	edge   Edge          // nil if the node only arbitrates
+	shards int           // the edge's
 	ctx    context.Context
 	stop   context.CancelFunc
 
@@ -63,7 +63,7 @@ type Service struct {
 
 // New returns a Service that only arbitrates, until Attach.
 func New(config Config) *Service {
-	s := &Service{config: config, self: lease.Process(rand.Uint64() | 1), loop: loop.New()}
+	s := &Service{config: config, self: newProcess(), loop: loop.New()}
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	lastHold := rand.Uint64() >> 1
 	s.peers = peer.NewSet(&s.loop.Clock, config.Self.Zone, config.Members, s.addPeer)
@@ -72,6 +72,8 @@ func New(config Config) *Service {
 	s.arbiter = arbiter.New()
 	return s
 }
+
+func newProcess() lease.Process { return lease.Process(rand.Uint64() | 1) }
 
 // Attach has an edge take part in migrations. Call it before the node takes calls.
 func (s *Service) Attach(edge Edge, shards int) {
@@ -133,13 +135,16 @@ func (s *Service) review(now mono.Time) mono.Time {
 
 // Exchange answers another node. The context ends when that node's connection does.
 func (s *Service) Exchange(connection context.Context, request Request) Reply {
-	reply := Reply{Process: s.self, Extends: s.edge != nil, HeedsLeft: s.edge != nil, Verdicts: make([]message.Verdict, len(request.Proposals))}
+	reply := Reply{Extends: s.edge != nil, HeedsLeft: s.edge != nil, Verdicts: make([]message.Verdict, len(request.Proposals))}
 	if s.edge != nil {
 		reply.Condition = s.edge.Condition()
 	}
 	s.loop.Lock()
 	defer s.loop.Unlock()
-	reply.Votes = s.arbiter.Vote(request.From, request.Claims)
+	if s.edge == nil && s.arbiter.Outgrown(mono.Now(), s.self) { // as if the node had restarted, which pacts must bear anyway
+		s.self, s.arbiter = newProcess(), arbiter.New()
+	}
+	reply.Process, reply.Votes = s.self, s.arbiter.Vote(mono.Now(), request.From, request.Claims)
 	if s.edge != nil && request.To == s.self {
 		s.backUp(connection, &request, &reply)
 	} else if s.edge != nil {

@@ -14,8 +14,6 @@ type Decoder struct {
 	// Switches says that it follows a change of codec at any keyframe. Others keep to one codec for as long as the sender has it,
 	// since many programs choose their decoder once.
 	Switches bool
-	// Portable has one that does not switch begin on the first ladder, which is all that an edge of release 0.7.1 could go on with.
-	Portable bool
 	// Smooth has, by codec, the most pixels that it decodes smoothly, or zero for any number. It gets more only if it has no dearer codec.
 	Smooth [media.CodecLimit]uint32
 	// Shallow has the codecs in which it may decode only 8 bits. Likewise, it gets more only if it has no dearer codec.
@@ -110,9 +108,6 @@ func (l *ladders) choose(c *chooser) []*Track {
 	}
 	if codecs&^c.silent != 0 {
 		codecs &^= c.silent
-	}
-	if first := l.codecs.First(); !c.decoder.Switches && c.decoder.Portable && codecs.Has(first) {
-		return l.merged[l.slotsOf(media.CodecsOf(first))&permitted]
 	}
 	// The dearest codec's layers are always there, so that a layer which stops in every codec moves no other's rank.
 	usable := l.slotsOf(l.dearestOf(codecs))

@@ -158,22 +158,6 @@ func TestChangesOfCodecKeepEveryPromise(t *testing.T) {
 	}
 }
 
-func TestBesideOlderEdgesAViewerThatCannotSwitchBeginsOnTheFirstLadder(t *testing.T) {
-	s := newShow(t, &layerPlan{slot: 0, period: 50, size: 1}, &layerPlan{slot: 1, period: 50, size: 1, codec: media.AV1})
-	s.codecs, s.told = media.CodecsOf(media.H264, media.AV1), 1
-	for d, want := range map[Decoder]media.Codec{
-		{Codecs: s.codecs}:                                  media.AV1,
-		{Codecs: s.codecs, Portable: true}:                  media.H264,
-		{Codecs: s.codecs, Portable: true, Switches: true}:  media.AV1,
-		{Codecs: media.CodecsOf(media.AV1), Portable: true}: media.AV1,
-	} {
-		w := s.joinWith(d)
-		if w.follow(120, 0); w.last().Codec != want {
-			t.Errorf("%+v gets %v", d, w.last().Codec)
-		}
-	}
-}
-
 // An edge of release 0.7.1 would take up the frames before Last for repairs, and index an array of four with their codec.
 func TestOnlyANewerHeirGoesOnBehindAFrameOfAV1(t *testing.T) {
 	s := newShow(t, &layerPlan{period: 1000, codec: media.AV1})

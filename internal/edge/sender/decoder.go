@@ -26,16 +26,3 @@ func DecoderOf(offered *offer.Viewer, line int) (d cache.Decoder) {
 	}
 	return d
 }
-
-// NeedsNewerEdge reports whether some stream's first ladder, which is all that an edge of release 0.7.1 has, is in a codec that such an edge or the viewer lacks.
-func (tx *Sender) NeedsNewerEdge() bool {
-	for i := range tx.streams {
-		s := &tx.streams[i]
-		if p := tx.shared.Source.Publication(s.id); p != nil && p.Codecs() != 0 {
-			if first := p.Codecs().First(); first.Newer() || !s.frames.Decoder().Codecs.Has(first) {
-				return true
-			}
-		}
-	}
-	return false
-}

@@ -71,9 +71,7 @@ func (tx *Sender) addLine(came mono.Time, wanted signal.Subscription, offered *o
 		frames: cache.NewCursor(came, &tx.shared.Source.Store, id, after), video: egress.NewVideoTrack(line),
 	})
 	s := &tx.streams[i]
-	decoder := DecoderOf(offered, video)
-	decoder.Portable = !decoder.Switches && tx.shared.OlderNodes != nil && tx.shared.OlderNodes()
-	s.frames.SetDecoder(decoder)
+	s.frames.SetDecoder(DecoderOf(offered, video))
 	s.frames.Limit(tx.Terms().Layers)
 	s.frames.Recall(wanted.Seen, wanted.Heard)
 	if s.suspend(wanted.Paused, false); audio < len(offered.Audio) {

@@ -20,8 +20,6 @@ type Shared struct {
 	Stated overload.Stated
 	// JoinsWait reports whether offers are waiting for the processor.
 	JoinsWait func(mono.Time) bool
-	// OlderNodes reports whether the fleet has nodes of protocol 5. It may be nil.
-	OlderNodes func() bool
 	// BookExtra takes room on the edge's path for more than a viewer is being sent, and reports whether there is any.
 	BookExtra func(overload.Rate) bool
 	// BookStart is the same for a line's lowest layer, which may overdraw as a viewer does who fails over.

@@ -35,6 +35,7 @@ func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.S
 	if state.Terms = tx.Terms(); !limits.Blind {
 		state.Unmeasured = tx.link.Unmeasured(mono.Now())
 	}
+	state.Added, state.Dropped = tx.changedLines()
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers(), Carried: max(s.rank, 0) + 1, VideoRests: s.videoRests, VideoJumps: s.videoJumps}
@@ -62,12 +63,31 @@ func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.S
 		}
 		if s.late {
 			stream.Name = s.id.Stream
-			state.Late, state.Added = append(state.Late, stream), append(state.Added, stream.Name)
+			state.Late = append(state.Late, stream)
 		} else {
 			state.Streams = append(state.Streams, stream)
 		}
 	}
 	return state
+}
+
+// changedLines returns the streams that the viewer has added since its offer, and the lines that it has dropped.
+func (tx *Sender) changedLines() (added []string, dropped []int) {
+	for i := range tx.streams {
+		if tx.streams[i].late {
+			added = append(added, tx.streams[i].id.Stream)
+		}
+		if tx.streams[i].dropped {
+			dropped = append(dropped, i)
+		}
+	}
+	return added, dropped
+}
+
+// Proposal describes the viewer's streams to a backup that may be handed the session. ForLack is as in Lags.
+func (tx *Sender) Proposal(now mono.Time, forLack bool) backup.Proposal {
+	added, dropped := tx.changedLines()
+	return backup.Proposal{Lags: tx.Lags(now, forLack), Added: added, Dropped: dropped}
 }
 
 // Restore has a new sender go on above every index, and after every frame, that the last edge can have sent. Call it between Init and Open.

@@ -42,8 +42,7 @@ type Policy interface {
 type Wish struct {
 	Homes   []affinity.Group // the edges that have its streams; empty if any will do
 	Stock   bool             // its client may never ask again
-	Newer   bool             // an edge of release 0.7.1 could not serve it
-	OnTerms bool             // such an edge must not, even if there is no other
+	OnTerms bool             // only an edge that Extends may serve it
 }
 
 // Load says how many of this edge's sessions a backup would have to take.

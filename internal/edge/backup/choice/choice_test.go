@@ -170,12 +170,3 @@ func TestNoMachineOrZoneTakesABackupAndItsPanelFromAnOwnerWithAFeed(t *testing.T
 		}
 	}
 }
-
-func TestASessionThatOlderEdgesCannotServeIsBackedUpByNewerOnes(t *testing.T) {
-	s := settledWithShards(2, edges(8), 0, func(p *peer.Peer) { p.Extends = p.Name == "edge-3" || p.Name == "edge-5" })
-	for range 50 {
-		if backups := s.Backups(mono.Start, s.Wish(&message.Viewing{NeedsNewer: true})); !backups[0].Extends || !backups[1].Extends {
-			t.Fatalf("its backups are %s and %s", backups[0].Name, backups[1].Name)
-		}
-	}
-}

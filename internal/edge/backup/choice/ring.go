@@ -80,7 +80,7 @@ func untried(p *peer.Peer) bool { return p.Health == peer.Untried }
 
 // Wish implements Policy.
 func (c *Ring) Wish(viewing *message.Viewing) Wish {
-	return Wish{Homes: c.Homes.Groups(viewing.Request), Stock: !viewing.Offer.Overlaps, Newer: viewing.NeedsNewer, OnTerms: viewing.Request.Terms.Limit()}
+	return Wish{Homes: c.Homes.Groups(viewing.Request), Stock: !viewing.Offer.Overlaps, OnTerms: viewing.Request.Terms.Limit()}
 }
 
 // backupRank prefers another machine, and then the edge's own zone.
@@ -149,7 +149,7 @@ func (c *Ring) draw(wish Wish, edges []*peer.Peer, first *peer.Peer, lot float64
 			continue
 		}
 		besideFirst := first != nil && p.Member.Machine == first.Member.Machine
-		r := rank(wish.Newer && !p.Extends, p.Rests(), !p.Condition.Serving, p.Member.Machine == c.Self.Machine, p.Condition.Room <= 0, p.Abroad, p.RoundTrip > budget.MaxRoundTrip, besideFirst)
+		r := rank(p.Rests(), !p.Condition.Serving, p.Member.Machine == c.Self.Machine, p.Condition.Room <= 0, p.Abroad, p.RoundTrip > budget.MaxRoundTrip, besideFirst)
 		weight := p.Condition.Room
 		if len(wish.Homes) > 0 {
 			weight = c.spareRoom(p)

@@ -128,8 +128,6 @@ const NeverAsks = time.Hour
 type Viewing struct {
 	Request signal.WatchRequest // without the offer's text
 	Offer   offer.Viewer
-	// NeedsNewer says that an edge of release 0.7.1 has no codec for one of the streams, and would end the session.
-	NeedsNewer bool `codec:"-"`
 }
 
 // HoldID names one lease.Hold of a backup's process.
@@ -147,6 +145,7 @@ type Lease struct {
 	Secrets *transport.Secrets `codec:",omitempty"` // nil once the backup has them
 	State   Packed[State]
 	Added   []string      `codec:",omitempty"` // the streams beyond the Description's, to which the backup subscribes too
+	Dropped []int         `codec:",omitempty"` // the lines, of both kinds, whose streams it need not carry
 	Terms   *signal.Terms `codec:",omitempty"`
 
 	Number    uint64 // orders one owner's leases, since those that follow no packet have the same limit
@@ -177,6 +176,9 @@ type Proposal struct {
 	Lags     []time.Duration `codec:",omitempty"`
 	SeatOnly bool            `codec:",omitempty"` // nobody serves the session, so there is no time to check its viewer
 	Partner  string          `codec:",omitempty"` // a session whose seat it may share
+	// These are as in a Lease, which a backup that is in no pact does not get.
+	Added   []string `codec:",omitempty"`
+	Dropped []int    `codec:",omitempty"`
 }
 
 // Verdict answers a Proposal.
@@ -243,6 +245,7 @@ type State struct {
 	Late       []Stream `codec:",omitempty"`
 	KeepsLines bool     `codec:",omitempty"`
 	Added      []string `codec:"-"` // their names, which travel in the Lease
+	Dropped    []int    `codec:"-"` // as in the Lease
 
 	Generation lease.Generation `codec:",omitempty"` // of its sender reports
 	Witnessed  bool             `codec:"-"`          // its viewer could hear an appeal. That travels in the Lease

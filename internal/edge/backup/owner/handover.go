@@ -111,7 +111,7 @@ type heirSearch struct {
 }
 
 // findHeir proposes the hand-over to the session's takers, and returns the first that has confirmed enough.
-func (l *leases) findHeir(now mono.Time, owned *session, lineup *lineup, motive Motive, lags []time.Duration) (rank lease.Rank, place int, ok bool) {
+func (l *leases) findHeir(now mono.Time, owned *session, lineup *lineup, motive Motive, terms message.Proposal) (rank lease.Rank, place int, ok bool) {
 	if l.search == nil || now.Sub(l.search.triedAt) > budget.PromiseTime {
 		l.search = &heirSearch{since: now}
 	}
@@ -121,7 +121,7 @@ func (l *leases) findHeir(now mono.Time, owned *session, lineup *lineup, motive 
 		if !lineup.takes(i) || motive == (Motive{Lacking: true}) && !lineup.mayStayAt(i) {
 			continue
 		}
-		terms := message.Proposal{Hold: message.HoldID{Session: owned.description.Session, Number: lineup.Places[i].Hold}, Lags: lags, Partner: lineup.partner}
+		terms.Hold, terms.Partner = message.HoldID{Session: owned.description.Session, Number: lineup.Places[i].Hold}, lineup.partner
 		if verdict := l.search.ask(now, lineup, r, i, terms); verdict > best {
 			rank, place, best = r, i, verdict
 		}
@@ -138,14 +138,14 @@ func (l *leases) findHeir(now mono.Time, owned *session, lineup *lineup, motive 
 
 // HandOver gives the session to a backup, if one can take it. The caller must then abandon the session, and send nothing more.
 // The backup must first confirm that, and the session must then leave its other backup's pact. Meanwhile the caller goes on
-// serving it, and calls again. The lags are as in a Proposal.
-func (c *Cover) HandOver(now mono.Time, conn Conn, session Session, motive Motive, lags []time.Duration) bool {
+// serving it, and calls again. The proposal need only describe the streams.
+func (c *Cover) HandOver(now mono.Time, conn Conn, session Session, motive Motive, streams message.Proposal) bool {
 	owned := c.owned()
 	if owned == nil || c.leases.held() {
 		return false
 	}
 	l := owned.lineup.Load()
-	r, heir, ok := c.leases.findHeir(now, owned, l, motive, lags)
+	r, heir, ok := c.leases.findHeir(now, owned, l, motive, streams)
 	if !ok {
 		return false
 	}
@@ -157,7 +157,7 @@ func (c *Cover) HandOver(now mono.Time, conn Conn, session Session, motive Motiv
 		return false
 	}
 	state, terms := session.State(!held.hasSecrets(r, place.Process, hold)), held.packets.Ask(conn.Counts().Packets)
-	last := message.Lease{Hold: hold, Limit: terms.Limit, Lineup: &l.Lineup, Path: conn.Path(), Secrets: state.Secrets, State: message.PackLater(&state), Added: state.Added, Terms: state.LeaseTerms()}
+	last := message.Lease{Hold: hold, Limit: terms.Limit, Lineup: &l.Lineup, Path: conn.Path(), Secrets: state.Secrets, State: message.PackLater(&state), Added: state.Added, Dropped: state.Dropped, Terms: state.LeaseTerms()}
 	held.search.end()
 	l.peers[heir].ample.Add(-1)
 	held.owner.give(l, heir, transfer{Transfer: message.Transfer{Lease: last}, stoppedAt: mono.Now()})

@@ -237,7 +237,7 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 			continue
 		}
 		b := l.bonds[r]
-		next := &message.Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Path: conn.Path(), State: message.PackLater(&state), Added: state.Added, Terms: state.LeaseTerms()}
+		next := &message.Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Path: conn.Path(), State: message.PackLater(&state), Added: state.Added, Dropped: state.Dropped, Terms: state.LeaseTerms()}
 		if next.Witnessed = state.Witnessed && b.pact.appealable && b.session.lineup.Load().mayStayAt(b.place); !next.Witnessed {
 			b.unwitnessed = terms.Number
 		}

@@ -34,6 +34,9 @@ type proposals [lease.MaxBackups]*proposal
 // ask has a proposal put to the backup at a place, unless it stands already, and returns the verdict so far.
 func (all *proposals) ask(now mono.Time, l *lineup, r lease.Rank, place int, terms message.Proposal) message.Verdict {
 	p, heir := all[r], l.peers[place]
+	if p != nil && (len(p.Added) != len(terms.Added) || !slices.Equal(p.Dropped, terms.Dropped)) {
+		p.wantedUntil.Store(0) // its viewer has changed its streams
+	}
 	if p != nil && p.Hold == terms.Hold && p.heir == heir {
 		if until := p.wantedUntil.Load(); until != 0 && p.wantedUntil.CompareAndSwap(until, int64(now.Add(budget.ProposalTime))) {
 			return p.verdictAt(now)

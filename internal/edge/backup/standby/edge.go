@@ -13,8 +13,6 @@ import (
 type Edge interface {
 	Condition() message.Condition
 	Candidates() []transport.Candidate
-	// KeepsUp reports whether the edge has a session's streams about as promptly as an owner with these lags.
-	KeepsUp(d *message.Description, lags []time.Duration) bool
 	// SenderHeardAt returns when the edge last had a sign of a sender of a session's first stream, or zero.
 	SenderHeardAt(*message.Description) mono.Time
 	// HoldsSeat reports whether a session has a seat at the edge.
@@ -27,8 +25,10 @@ type Edge interface {
 type Standby interface {
 	// ExpectCheck says that the viewer has connected to its owner.
 	ExpectCheck()
-	// Add says that the viewer has added streams since its offer. It names all of those each time.
-	Add(broadcast string, streams []string)
+	// SetLines takes all the streams that the viewer has added since its offer, and the lines that it has now dropped.
+	SetLines(added []string, dropped []int)
+	// KeepsUp reports whether the edge has the streams of those lines about as promptly as an owner with these lags.
+	KeepsUp(lags []time.Duration) bool
 	// These six are as in transport.Session.
 	Restarted(local, peer transport.Credentials)
 	Recall(paths []udp.Ends, selected bool)

@@ -68,16 +68,17 @@ func (b *Backup) DropLapsedPromises(now mono.Time) {
 
 // verdict says how ready the edge is for a session that has a seat here, and checks its viewer if that is due.
 func (b *Backup) verdict(now mono.Time, r *replica, p message.Proposal, kept *promise) message.Verdict {
-	switch {
-	case p.SeatOnly:
+	if p.SeatOnly {
 		return message.Ready
+	}
+	switch r.standby.SetLines(p.Added, p.Dropped); {
 	case r.standby.AnsweredAt() < kept.since:
 		if now >= kept.probeAt {
 			kept.probeAt = now.Add(max(budget.LeastProbeGap, now.Sub(kept.since)/4))
 			r.standby.Probe(kept.since)
 		}
 		return message.Unheard
-	case !b.edge.KeepsUp(r.description, p.Lags):
+	case !r.standby.KeepsUp(p.Lags):
 		return message.Behind
 	}
 	return message.Ready

@@ -61,8 +61,8 @@ func (r *replica) Closed() { r.backup.loop.Post(func() { r.backup.lapse(r) }) }
 // note takes a lease in place of the last one. A lease leaves out what the backup already has.
 func (r *replica) note(l *message.Lease) {
 	l.Secrets, l.Lineup = cmp.Or(l.Secrets, r.latest.Secrets), cmp.Or(l.Lineup, r.latest.Lineup)
-	if len(l.Added) > len(r.latest.Added) {
-		r.standby.Add(r.description.Broadcast, l.Added)
+	if !l.Withdrawn {
+		r.standby.SetLines(l.Added, l.Dropped)
 	}
 	r.viewer = cmp.Or(l.Path.Peer, r.viewer)
 	r.latest, r.notedAt, r.connected = *l, mono.Now(), true
