@@ -27,7 +27,6 @@ The fixes of the API's `unreached` had no tester, and nor had the last commits o
 - An AV1 feed that is converted from its start lost 4 of 300 pictures.
 - Very late calls together with stalls of an edge and an origin froze viewers for up to 6.9 s. 46529776 did so in one of two such episodes.
 - Draining a full edge beside a full backup ends stock sessions that a kill would have kept.
-- The watch page never forgets a move that was called off, and keeps making offers.
 - A node of 0.7.1 can still join a fleet, although the guards against it are gone. The oldest protocol version is still 5.
 
 ## The second reading of changed tests
@@ -40,7 +39,6 @@ Two of those testers read every test that had been changed. No scenario changed,
 | `full-beside-an-empty-edge` | This new schedule was narrowed after it had failed, and no longer kills the edge |
 | `an-unproven-path-refuses-migrations`, `a-deep-queue-keeps-collapsing` | These expected failures have become rare, and search 150 and 120 seeds in place of 10. No test holds that gain |
 | The test that routine keyframe requests get only a ration | It no longer bounds one viewer who keeps losing its keyframe. By the code, such a viewer can spend every request |
-| `returns.test.js` | It no longer has a keyframe between its two posts. With one, Firefox fired an extra message in 4 of 26 runs, which was not traced |
 | `TestARecordingStartsAndStopsWhileItsStreamIsLive` | It judges only the replay without stills |
 | `TestNothingIsShownPastAGuessThatFallsShortOfTheDrainCursor` | Its door hangs, so no test has an offer that fails after an edge has granted it |
 | `TestAKeyframeAfterAStallRepeatsWhatTheLateFramesCarried` | Its three cases now expect the same |

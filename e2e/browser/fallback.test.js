@@ -11,7 +11,7 @@ import { scratch } from './support/programs.js';
 import { RESUME_MS, STALL_MS, assertRising, longestGap, moving } from './support/screen.js';
 import { openSite } from './support/site.js';
 import { until } from './support/wait.js';
-import { plays } from './support/watch-page.js';
+import { plays, says } from './support/watch-page.js';
 
 /** @import { Call } from './support/site.js' */
 
@@ -178,4 +178,24 @@ test('the watch page takes hls.js from another door if its own refuses or hangs'
     await plays(page, 'game');
     await page.close();
   }
+});
+
+test("HLS takes the layer of the picture's size, and says why a link has ended", async (t) => {
+  const cluster = await Cluster.start(t, { edges: 1, flags: ['--packagers=1'] });
+  await cluster.send([GAME]);
+  const page = await openPage(t, 'about:blank');
+  await page.addInitScript('delete window.RTCPeerConnection');
+  await page.goto(`${cluster.door}/watch/cup#token=${cluster.sign('--holder=ann')}`);
+  const layerUnder = async (/** @type {string} */ css, /** @type {number} */ layer) => {
+    await page.locator('.spillway').evaluate(({ style }, text) => (style.cssText = text), css);
+    await page.waitForRequest(new RegExp(`/video${layer}\\.m3u8`), { timeout: 30_000 });
+  };
+  await plays(page, 'game', 270);
+  await layerUnder('width: 320px', 1);
+  await layerUnder('display: none', 0);
+  await page.locator('.spillway').evaluate(({ style }) => (style.cssText = ''));
+  const body = JSON.stringify({ holders: ['ann'] });
+  const revoked = await fetch(`${cluster.node('origin-1').admin}/api/v1/revocations`, { method: 'POST', body, headers: { 'Content-Type': 'application/json' } });
+  assert.ok(revoked.ok, await revoked.text());
+  await says(page, 'This link has been withdrawn');
 });

@@ -49,6 +49,24 @@ test('the fleet page tells a drain that was refused from one that got no answer'
     await page.getByRole('button', { name: 'Drain' }).click();
     assert.match(await page.locator('#drain-result', { hasText: reason }).innerText(), outcome);
   }
+
+  const slow = new Promise((resolve) => page.route('**/drain', resolve, { times: 1 }));
+  await page.getByRole('button', { name: 'Drain' }).click();
+  const route = /** @type {import('playwright-core').Route} */ (await slow);
+  assert.ok(await page.locator('#drain').isDisabled(), 'it can be pressed twice');
+  await page.locator('#tree [data-node="relay-1"]').click();
+  await Promise.all([page.waitForEvent('requestfinished', (request) => request === route.request()), route.fulfill({ status: 503, json: { reason: 'unavailable', detail: 'late' } })]);
+  await page.waitForResponse('**/api/v1/fleet');
+  assert.equal(await page.locator('#drain-result').innerText(), '');
+  await page.locator('#tree [data-node="edge-1"]').click();
+  await page.locator('#drain-result', { hasText: 'late' }).waitFor();
+
+  await page.route('**/api/v1/nodes', (asked) => asked.fulfill({ status: 403, json: { reason: 'forbidden' } }));
+  await page.locator('#tree [data-node="relay-1"]').click();
+  await page.getByText('It takes an admin token').waitFor();
+  assert.ok(await page.locator('#drain').isHidden());
+  await page.route('**/api/v1/fleet', (asked) => asked.fulfill({ status: 403, json: { reason: 'revoked', detail: 'the token is revoked' } }));
+  await page.getByText('the token is revoked. Reload the page to sign in again').waitFor();
 });
 
 test('the fleet page loses no click, focus or selection when it redraws', async (t) => {
@@ -143,10 +161,15 @@ test('the fleet page charts the broadcast that its filter finds, and finds one t
   const fleet = healthyFleet(1, 1);
   const broadcasts = ['cup', 'derby'].map((name) => ({ ...fleet.totals, name, peak: 1, sessions: 1, watch_seconds: 1, freezes: 0, refusals: {} }));
   const senders = [{ broadcast: 'final', stream: 'game', state: 'on-air', holder: 'studio', address: '192.0.2.1:5004', origin: 'origin-1', codec: 'H264' }];
+  Object.assign(senders[0], { chosen: true });
+  fleet.totals = { ...fleet.totals, viewers: 2 * fleet.totals.viewers + 4 };
   await page.route('**/api/v1/fleet', (route) => route.fulfill({ json: { ...fleet, broadcasts, senders, counted_by: 'origin-1' } }));
   for (const json of broadcasts) await page.route(`**/broadcasts/${json.name}`, (route) => route.fulfill({ json }));
   await page.goto(cluster.node('origin-1').admin);
   await page.locator('#chart', { hasText: 'cup' }).waitFor();
+  await page.locator('#quality', { hasText: 'This is incomplete' }).waitFor(); // no node of this fleet has counted that watch time
+  assert.match(await page.locator('#viewers').innerText(), /\b4 waiting for a stream/);
+  assert.match(await page.locator('#senders').innerText(), /on air, chosen by an operator/);
   await page.locator('#broadcast-filter').fill('derby');
   await page.locator('#chart', { hasText: 'derby' }).waitFor();
   await page.locator('#broadcast-filter').fill('final');

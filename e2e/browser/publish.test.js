@@ -101,6 +101,13 @@ test('a publish page that is replaced stops, and one with a priority stands by a
   await second.getByRole('button', { name: 'Stop' }).click();
   await first.getByText('Live on').waitFor();
   await plays(page, 'cam1');
+
+  const choice = { method: 'PUT', body: '{"priority": -1}', headers: { 'Content-Type': 'application/json' } };
+  assert.ok((await fetch(`${cluster.node('origin-1').admin}/api/v1/broadcasts/cup/streams/cam1/on-air`, choice)).ok);
+  await first.getByText("by an operator's choice").waitFor();
+  await second.getByLabel('Priority').fill('100');
+  await goLive(second).click();
+  await second.getByText('an operator has chosen another sender').waitFor();
 });
 
 test("a publish page passes a standby's settings on", async (t) => {

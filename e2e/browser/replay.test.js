@@ -34,6 +34,10 @@ test('the watch page rewinds without a seat, changes camera in place, goes live 
   await page.screenshot({ path: `${ROOT}/reports/browser/replay.png` });
   await page.getByLabel('Recorded stream').selectOption('cam1');
   await video('the other camera, paused at that place', 'video.paused && video.currentTime > 1');
+  await page.locator('.spillway').press('s');
+  assert.ok(await page.locator('.spillway-figures').isHidden(), 'it shows the figures of the live session');
+  await page.locator('.spillway').press(String(await page.evaluate('player.recording.streams.indexOf("game") + 1')));
+  assert.equal(await page.evaluate('player.recording.stream'), 'game');
 
   await page.keyboard.press('r');
   await says(page, 'Live');
@@ -41,6 +45,10 @@ test('the watch page rewinds without a seat, changes camera in place, goes live 
   await sender.stop();
   await page.reload();
   await video('the main picture to play from its start', 'player.recording.stream === "game" && video.currentTime > 1 && video.played.length > 0 && video.played.start(0) < 4.5');
+  await page.evaluate('player.replay(9999)');
+  await video('the last pictures to play', 'video.played.length > 0 && video.played.start(0) > 4.5');
+  await page.evaluate(`player.viewer.token = '${cluster.sign('--holder=ann', '--screens=1')}'; player.replay()`);
+  await page.getByText('a token with screens opens no HLS or recording').waitFor();
 });
 
 test('a viewer who has given its seat up for a replay returns as a newcomer, without its old frame', async (t) => {

@@ -9,6 +9,7 @@ for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
   test(`${browser} fires only the latest message on its return to a stream, and none twice`, async (t) => {
     const cluster = await Cluster.start(t, { edges: 1 });
     const [sender, call] = await Promise.all([openSite(t, 'chromium', cluster.door), openSite(t, browser, cluster.door)]);
+    await sender('keepSenders');
     for (const stream of ['game', 'cam1']) await sender('publishNumbers', stream, cluster.publishToken, 'AV1');
     await cluster.live('game', 'cam1');
     await join(call, ['game'], { token: cluster.token, streams: ['game'], timedData: true });
@@ -19,7 +20,9 @@ for (const browser of /** @type {const} */ (['chromium', 'firefox'])) {
     await fired('kick-off');
     // The frame that carries this is still in the browser's buffer as the page leaves.
     await call('postAndLeave', cluster.publishToken, 'game', 'corner', ['cam1']);
-    await cluster.post('game', 'goal'); // at once, since a return to a keyframe between the two would rightly show both
+    await sender('makeKeyframes');
+    await cluster.post('game', 'goal');
+    await sender('makeKeyframes'); // or the page may return at the last one, and rightly show its message with it
     await moving(call, ['cam1'], 30);
     const before = await call('messages');
     await call('setStreams', ['game']);

@@ -135,6 +135,15 @@ func TestTheAdminListenerNeedsATokenOffLoopback(t *testing.T) {
 			c.expect(c.do(http.MethodGet, base+path, "", "Authorization", "Bearer "+good), 200, "")
 			c.expect(c.do(http.MethodGet, base+path, "", "Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte("me:"+good))), 200, "")
 		}
+		// A browser asks for another password only after a 401.
+		typed := "Basic " + base64.StdEncoding.EncodeToString([]byte("me:"+c.token(token.Metrics, token.AnyBroadcast)))
+		c.expect(c.do(http.MethodGet, base+"/", "", "Authorization", typed), 401, signal.Unauthorized)
+		c.expect(c.do(http.MethodGet, base+"/fleet.json", "", "Authorization", typed), 403, signal.Forbidden)
+		// The fleet page learns by this whether to offer a drain.
+		c.expect(c.do(http.MethodOptions, base+"/api/v1/nodes", "", "Authorization", "Bearer "+c.token(token.Read, token.AnyBroadcast)), 403, signal.Forbidden)
+		if got := c.do(http.MethodOptions, base+"/api/v1/nodes", "", "Authorization", "Bearer "+good).status; got == 403 {
+			t.Errorf("OPTIONS with an admin token gives %d", got)
+		}
 	})
 }
 

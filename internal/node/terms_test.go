@@ -216,6 +216,7 @@ func TestHLSKeepsToATokensTerms(t *testing.T) {
 		if list := f.do(http.MethodGet, f.origin.self.URL+"/streams/cup", "", "Authorization", "Bearer "+f.sell(jwt.MapClaims{"sub": "ann", "screens": 1})); strings.Contains(list.body, "hls") {
 			t.Errorf("a token with screens is told %s", list.body)
 		}
+		f.expect(f.do(http.MethodGet, f.origin.self.URL+"/streams/cup?only=hls", "", "Authorization", "Bearer "+f.sell(jwt.MapClaims{"sub": "ann", "screens": 1})), 403, signal.Forbidden)
 		f.expect(get("index.m3u8?", jwt.MapClaims{"streams": []string{"cam1", "cam2"}}), 403, signal.Forbidden)
 		f.expect(get("index.m3u8?", jwt.MapClaims{"until": time.Now().Unix()}), 403, signal.TimeUp)
 		if got := f.expect(get("access?", jwt.MapClaims{"until": time.Now().Unix() + 4}), 204, "").header.Get("Cache-Control"); got != "max-age=3" {

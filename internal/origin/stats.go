@@ -150,6 +150,9 @@ func (s *sender) status() signal.SenderStatus {
 		return signal.SenderStatus{State: signal.Starting}
 	}
 	status := signal.SenderStatus{State: stats.place, TakesOver: stats.outranks, QuietMS: stats.QuietFor.Milliseconds()}
+	if choice := s.choices.of(s.stream); choice.Stands {
+		status.Chosen = new(choice.Priority == stats.Rank.Priority)
+	}
 	for _, warning := range stats.Warnings {
 		status.Warnings = append(status.Warnings, warning.Text)
 	}

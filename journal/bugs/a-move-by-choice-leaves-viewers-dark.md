@@ -14,7 +14,7 @@ Found by: a model tester, with real processes
 | The site had removed the key that signed their token | 33 of 45 were dark for good | Six froze for 1.3 s |
 | One of their two streams had a keyframe every 10 s, and its sender ignored requests | Up to four of 60 froze for 3 to 5.4 s | Nobody froze |
 
-The figures after the fix are of one run each, on a shared machine, of a build that rested after the first such viewer. The web player has not been tried with a move that is called off.
+The figures after the fix are of one run each, on a shared machine, of a build that rested after the first such viewer. The web player [kept asking](page-never-forgets-a-move.md) after a move that was called off.
 
 **Cause.** A move for balance ended like a drain: the edge stopped each picture at a keyframe, and closed the session within seconds whatever had become of the viewer. Nor did it notice that those whom it had sent arrived nowhere.
 

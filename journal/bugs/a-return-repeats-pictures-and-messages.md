@@ -12,4 +12,7 @@ Found by: a model tester, who judged the clients by real decoders
 
 **Cost.** A stream that is added again to a newer session waits for a keyframe, also after 15 s. A return fires no event for a latest message that was fired before.
 
+**An extra message in Firefox.** The browser test posts two messages while the page is away, and Firefox fired the first too in 4 of 26 runs. A trace of the frames, with a keyframe forced between the posts, showed the same: the page returned at that keyframe, which was still fresh in the cache, and fired its latest message with its picture, 57 ms before the next.
+That is in step with what is shown, as for any joiner, so the test was wrong. Firefox's runs had unforced keyframes up to 2 s after the join, probably by its own requests, which would explain why only it failed. The test now forces a keyframe between the posts and another after them, and expects exactly the second message.
+
 **Tests.** `e2e/browser/returns.test.js`, and `web/test/timed-data.test.js`.

@@ -4,6 +4,7 @@ import { setImmediate } from 'node:timers/promises';
 import { Doors } from '../assets/common/doors.js';
 import { Refusal } from '../assets/common/refusal.js';
 import { Fallback } from '../assets/player/fallback.js';
+import { layerWithin } from '../assets/player/hls-playback.js';
 import { Lineup } from '../assets/player/lineup.js';
 import { NativeClock } from '../assets/player/native-clock.js';
 
@@ -44,4 +45,10 @@ test('the frame that a browser\'s own player shows lies between the bounds of it
   assert.equal(seeks.dates(9100, { currentTime: 513, seekable: { length: 1, start: () => 508 } }).earliest, start + 13_000);
   const cannotSeek = new NativeClock('', playlist, 100);
   assert.deepEqual([505, 507].map((currentTime) => cannotSeek.dates(0, { currentTime, seekable: { length: 0 } }).earliest), [start, start + 2000]);
+});
+
+test('HLS takes the lowest layer that has the height at which it is shown, up to the chosen quality', () => {
+  const layers = [180, 360, 720].map((height) => ({ height }));
+  assert.deepEqual([0, 135, 180, 240, 1080].map((height) => layerWithin(layers, { layer: 2, height })), [2, 0, 0, 1, 2]);
+  assert.equal(layerWithin(layers, { layer: 1, height: 720 }), 1);
 });

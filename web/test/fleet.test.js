@@ -4,6 +4,7 @@ import { chart } from '../assets/fleet/broadcasts.js';
 import { layOut } from '../assets/fleet/layout.js';
 import { Model } from '../assets/fleet/model.js';
 import { shorten } from '../assets/fleet/names.js';
+import { omissions } from '../assets/fleet/quality.js';
 import { healthyFleet } from './fixtures.js';
 
 test('a link is amber only while it is repairing', () => {
@@ -69,4 +70,14 @@ test('a broadcast that is too young for a chart is not said to have had no viewe
   t.after(() => delete globalThis.document);
   const texts = [{ sessions: 0, viewers: 0 }, { sessions: 5, viewers: 5 }].map((figures) => chart({ name: 'cup', trend: [], ...figures })[0].text);
   assert.deepEqual(texts.map((text) => text.includes('no viewers')), [true, false]);
+});
+
+test('the table of quality says what it lacks, and misses viewers only for a node that may have some', () => {
+  const fleet = { ...healthyFleet(1, 2), broadcasts: [{ name: 'cup', watch_seconds: 100, freezes: 2 }] };
+  const notes = (/** @type {object} */ group, /** @type {string[]} */ unreached) => omissions('cup', { groups: [group], unreached }, fleet).join();
+  const whole = { watch_ms: 99_900, freezes: 3 };
+  assert.equal(notes(whole, []), '');
+  assert.match(notes({ watch_ms: 60_000, freezes: 0 }, []), /incomplete.* 40\.0% of the watch time and 2 of the 2 freezes/);
+  assert.doesNotMatch(notes(whole, ['relay-1']), /viewers/);
+  assert.match(notes(whole, ['edge-1', 'relay-1', 'stranger']), /viewers of edge-1, stranger are left out.*reports to relay-1/);
 });

@@ -3,7 +3,7 @@ import { test } from 'node:test';
 import { placeOf } from '../assets/player/hls-playback.js';
 
 test('a place in a recording counts from its start or its end, and stays within it', () => {
-  assert.deepEqual([20, -30, 500, -500].map((seconds) => placeOf({ seconds }, 100, [])), [20, 70, 100, 0]);
+  assert.deepEqual([20, -30, 500, -500].map((seconds) => placeOf({ seconds }, 100, [])), [20, 70, 99, 0]);
 });
 
 test('a time of day is found in a recording that lacks a minute', () => {

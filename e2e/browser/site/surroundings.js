@@ -26,3 +26,26 @@ export function removeWebRTC() {
 export function fetched(text) {
   return performance.getEntriesByType('resource').map(({ name }) => name).filter((name) => name.includes(text));
 }
+
+/** @type {RTCRtpSender[]} */
+const senders = [];
+
+/** From now on, the page keeps its senders for `makeKeyframes`. */
+export function keepSenders() {
+  const { addTransceiver } = RTCPeerConnection.prototype;
+  RTCPeerConnection.prototype.addTransceiver = function (...args) {
+    const transceiver = Reflect.apply(addTransceiver, this, args);
+    senders.push(transceiver.sender);
+    return transceiver;
+  };
+}
+
+/** Has each of those encode a keyframe, and waits until it has. Only Chromium can. */
+export function makeKeyframes() {
+  return Promise.all(senders.filter(({ track }) => track?.kind === 'video').map(async (sender) => {
+    const read = async () => [...(await sender.getStats()).values()].find(({ type }) => type === 'outbound-rtp');
+    const { keyFramesEncoded } = await read();
+    await Reflect.apply(sender.setParameters, sender, [sender.getParameters(), { encodingOptions: [{ keyFrame: true }] }]);
+    while ((await read()).keyFramesEncoded === keyFramesEncoded) await new Promise((resolve) => setTimeout(resolve, 20));
+  }));
+}

@@ -81,6 +81,8 @@ func (d *Door) readyForHLS(w http.ResponseWriter, _ *http.Request) {
 	}
 }
 
+var errScreensOpenNoHLS = signal.Refuse(signal.Forbidden, "a token with screens opens no HLS or recording, since a cache cannot count them")
+
 var errNoPackager = signal.Refuse(signal.NotFound, "this node is no packager; GET /streams/{broadcast} lists those that the fleet has")
 
 func streamOf(r *http.Request) (media.StreamID, error) {
@@ -133,7 +135,7 @@ func (d *Door) checkHLSToken(r *http.Request, query url.Values) (scope token.Sco
 	query.Set("token", shown)
 	scope, _, err = d.config.Tokens.CheckViewer(shown, token.Ticket{}, r.PathValue("broadcast"), time.Now())
 	if scope.Terms.Screens > 0 && err == nil {
-		err = signal.Refuse(signal.Forbidden, "a token with screens opens no HLS, since a cache cannot count them")
+		err = errScreensOpenNoHLS
 	}
 	return scope, err
 }

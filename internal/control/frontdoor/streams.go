@@ -79,6 +79,8 @@ func (d *Door) listStreams(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 		w.Header().Set("Spillway-Shared", d.sharedAddress(broadcast, caller.scope, time.Now()))
+	} else if caller.scope.Terms.Screens > 0 {
+		return errScreensOpenNoHLS
 	}
 	if query.Has("waits") {
 		d.waiting.count(mono.Now(), broadcast)

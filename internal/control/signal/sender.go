@@ -69,6 +69,8 @@ type SenderStatus struct {
 	Warnings []string    `json:"warnings,omitempty"`
 	// TakesOver says that a standby outranks the sender on air, and will take its place once it has proved steady.
 	TakesOver bool `json:"takes_over,omitempty"`
+	// Chosen is set while an operator's choice comes before the priorities. It says whether this is the chosen sender.
+	Chosen *bool `json:"chosen,omitempty"`
 	// QuietMS is the time since the latest packet of its picture, or of its sound if it has no picture.
 	// A browser cannot read from the receiver reports that its packets have stopped arriving.
 	QuietMS int64 `json:"quiet_ms,omitempty"`

@@ -36,12 +36,21 @@ func (c Config) guard(next, doubted http.Handler) http.Handler {
 					return
 				}
 				w.Header().Set("WWW-Authenticate", `Basic realm="spillway: any user, and an admin or read token as the password"`)
-				signal.AsRefusal(err).Write(w)
+				signInRefusal(r, err).Write(w)
 				return
 			}
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// signInRefusal makes a 401 of a 403 at the fleet page, since a browser keeps its password until it gets one.
+func signInRefusal(r *http.Request, err error) *signal.Refusal {
+	refusal := signal.AsRefusal(err)
+	if _, _, typed := r.BasicAuth(); typed && r.URL.Path == "/" && (refusal.Reason == signal.Forbidden || refusal.Reason == signal.Revoked) {
+		return signal.Refuse(signal.Unauthorized, "%s. Load the page again, and give an admin or read token as the password", refusal.Detail)
+	}
+	return refusal
 }
 
 // onlyHealth gathers the series that say what /readyz tells anybody. Their reader's token may have been revoked.

@@ -50,9 +50,10 @@ func (h History) WriteTable(out io.Writer) error {
 			fmt.Fprintf(w, "  %d earlier events are left out.\n", s.Dropped)
 		}
 		if s.Migrations >= len(s.Edges) && s.ID != "" {
-			fmt.Fprintf(w, "  An earlier edge has gone, and its events with it. The session has had %d freezes in all.\n", s.Freezes)
+			fmt.Fprintf(w, "  An earlier edge has gone, and its events with it. Edges counted %d freezes, and may have missed some around its end.\n", s.Freezes)
 		}
 	}
+	fmt.Fprintln(w, "Ended sessions are missing if their edge has crashed since, or if they had no trouble and it has been stopped.")
 	writeUnreached(w, h.Unreached)
 	return w.Flush()
 }

@@ -20,6 +20,8 @@ copyButton.onclick = async () => {
   await navigator.clipboard?.writeText(result.textContent ?? '').then(() => (copyButton.textContent = 'Copied'), () => {});
 };
 
+addEventListener('hashchange', () => location.reload()); // as for another token
+
 let wasHidden = document.hidden;
 document.addEventListener('visibilitychange', () => (wasHidden ||= document.hidden));
 result.append(`Spillway's check of a device, ${new Date().toISOString().slice(0, 16).replace('T', ' ')} UTC\n${navigator.userAgent}\n\n`);
@@ -36,6 +38,6 @@ for (const [name, step] of Object.entries(STEPS)) {
 player.close();
 if (wasHidden) result.append('\nThe page was out of view for a time, which fails steps. Load it again.\n');
 status.textContent = `Finished: ${counts.passed} passed, ${counts.FAILED} failed, ${counts['not tried']} not tried`;
-status.dataset.tone = counts.FAILED > 0 ? 'bad' : 'good';
+status.dataset.tone = counts.FAILED > 0 ? 'bad' : (counts.passed > counts['not tried'] ? 'good' : 'warn');
 tapButton.hidden = true;
 copyButton.hidden = false;

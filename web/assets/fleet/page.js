@@ -37,8 +37,11 @@ let latest;
 let selected = '';
 /** The broadcast whose chart is shown. Until one is chosen, that is the largest. */
 let chosenBroadcast = '';
-/** Why the selected node was not seen to drain. */
-let drainError = '';
+/** By node, what has come of the last press of Drain. @type {Map<string, string>} */
+const drainOutcomes = new Map();
+/** The nodes for which a press is still being answered. @type {Set<string>} */
+const pressed = new Set();
+let readOnly = false;
 /** Settles once no button is held down. A redraw could move what is being clicked, or selected. */
 let released = Promise.resolve();
 
@@ -54,7 +57,7 @@ async function call(path, method) {
 }
 
 async function refresh() {
-  const late = setTimeout(() => showOutOfDate('it has been asked, and is silent'), LATE_MS);
+  const late = setTimeout(() => showOutOfDate('this node does not answer (it has been asked, and is silent)'), LATE_MS);
   try {
     /** @type {Fleet} */
     const fleet = await call('/fleet', 'GET').then((response) => response.json()).finally(() => clearTimeout(late));
@@ -68,13 +71,15 @@ async function refresh() {
     setText(status, `Seen from ${fleet.self} at ${new Date(fleet.time).toLocaleTimeString()}`);
     setAttributes(status, { 'data-tone': undefined });
   } catch (error) {
-    showOutOfDate(Refusal.from(error, 'unreachable').message);
+    const { reason, denied, message } = Refusal.from(error, 'unreachable');
+    if (denied) showOutOfDate(`${message}. Reload the page to sign in again`);
+    else showOutOfDate(reason === 'unreachable' ? `this node does not answer (${message})` : message);
   }
 }
 
 /** @param {string} why */
 function showOutOfDate(why) {
-  setText(status, `Out of date: this node does not answer (${why})`);
+  setText(status, `Out of date: ${why}`);
   setAttributes(status, { 'data-tone': 'bad' });
 }
 
@@ -97,7 +102,7 @@ function fill(id, contents) {
  */
 function showFigures(shown, fleet) {
   const { totals } = shown;
-  fill('viewers', [...panels.viewers(totals), ...panels.capacity(fleet), viewerTrend.plot(totals.viewers)]);
+  fill('viewers', [...panels.viewers(totals), ...panels.waiting(fleet), ...panels.capacity(fleet), viewerTrend.plot(totals.viewers)]);
   fill('first-frame', [...panels.firstFrame(totals), firstFrameTrend.plot(totals.first_frame_ms.p99)]);
   fill('layers', panels.layers(totals));
   fill('readiness', [...panels.readiness(shown.nodes), ...panels.releases(fleet)]);
@@ -118,8 +123,9 @@ function chartedBroadcast() {
 }
 
 function showChart() {
+  const before = latest;
   showOfBroadcast('chart', '', broadcasts.chart);
-  showOfBroadcast('quality', '/quality', (answer, name) => quality.list(name, answer));
+  showOfBroadcast('quality', '/quality', (answer, name) => quality.list(name, answer, before));
 }
 
 /**
@@ -155,17 +161,25 @@ function showNodes() {
   const node = view.nodes.find(({ name }) => name === selected);
   setText(byId('selected', HTMLElement), node?.name ?? 'Choose a node');
   fill('detail', node ? panels.detail(node) : []);
-  if (node?.report.state === 'draining') drainError = '';
-  setText(drainResult, (node && panels.drainProgress(node.report)) || drainError);
-  drainButton.hidden = !node;
-  drainButton.disabled = ['draining', 'unreachable', 'stopped'].includes(node?.report.state ?? '');
+  for (const { name, report } of view.nodes) if (report.state === 'draining') drainOutcomes.delete(name);
+  setText(drainResult, node ? panels.drainProgress(node.report) || (drainOutcomes.get(node.name) ?? (readOnly ? 'It takes an admin token to drain a node.' : '')) : '');
+  drainButton.hidden = !node || readOnly;
+  drainButton.disabled = pressed.has(selected) || ['draining', 'unreachable', 'stopped'].includes(node?.report.state ?? '');
+}
+
+/** The node asks the same token for OPTIONS as for a drain, and changes nothing. */
+async function learnRights() {
+  readOnly = await call('/nodes', 'OPTIONS').then(() => false, (error) => error.reason === 'forbidden');
+  showNodes();
 }
 
 async function drain() {
   const name = selected;
   const path = `/nodes/${encodeURIComponent(name)}`;
   let told = false;
-  drainError = '';
+  drainOutcomes.delete(name);
+  pressed.add(name);
+  showNodes();
   try {
     /** @type {{risks: string[] | null}} */
     const { risks } = await (await call(`${path}/drain-risks`, 'GET')).json();
@@ -173,12 +187,14 @@ async function drain() {
     if (!confirm([question, ...(risks ?? []).map((risk) => `Warning: ${risk}.`)].join('\n\n'))) return;
     told = true;
     await call(`${path}/drain`, 'POST');
-    setText(drainResult, `${name} has been told to drain.`);
+    drainOutcomes.set(name, `${name} has been told to drain.`);
   } catch (error) {
     const { reason, message } = Refusal.from(error, 'unreachable');
     const unanswered = told && (reason === 'unreachable' || reason === 'unavailable');
-    drainError = `${name} ${unanswered ? 'did not answer, and may still drain' : 'was not drained'}: ${message}`;
-    setText(drainResult, drainError);
+    drainOutcomes.set(name, `${name} ${unanswered ? 'did not answer, and may still drain' : 'was not drained'}: ${message}`);
+  } finally {
+    pressed.delete(name);
+    showNodes();
   }
 }
 
@@ -194,8 +210,8 @@ document.body.onclick = ({ target }) => {
   const name = target instanceof Element && target.closest('[data-node]')?.getAttribute('data-node');
   if (!name) return;
   selected = name;
-  drainError = '';
   showNodes();
+  learnRights();
 };
 byId('broadcasts', HTMLElement).onclick = ({ target }) => {
   chosenBroadcast = (target instanceof HTMLElement && target.dataset.broadcast) || chosenBroadcast;
@@ -211,4 +227,5 @@ broadcastFilter.oninput = () => {
 };
 senderFilter.oninput = showSenders;
 addEventListener('resize', showNodes);
+learnRights();
 refreshForever();

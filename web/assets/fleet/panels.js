@@ -22,6 +22,17 @@ export function viewers(totals) {
 }
 
 /**
+ * Says how many of the seated viewers have nothing to watch. The broadcasts' counts trail the seats by a few seconds.
+ * @param {Fleet} fleet
+ */
+export function waiting({ totals, broadcasts = [], senders: all, counted_by: countedBy }) {
+  const watching = broadcasts.reduce((sum, broadcast) => sum + broadcast.viewers, 0);
+  if (!countedBy || watching >= totals.viewers) return [];
+  const onAir = all?.some(({ state }) => state === 'on-air');
+  return [html('div', { class: 'faint' }, `${count(totals.viewers - watching)} waiting for a stream${onAir ? ', or not counted yet' : ''}`)];
+}
+
+/**
  * Says how many edges may die, and how many have no stated capacity.
  * @param {Fleet} fleet
  */
@@ -89,7 +100,7 @@ export function senders(all, filter) {
   if (found.length > MOST_SENDERS) found.sort((a, b) => urgency(b) - urgency(a));
   const rows = found.slice(0, MOST_SENDERS).map((sender) => [
     html('span', { 'data-tone': sender.warnings?.length ? 'warn' : undefined }, sender.name),
-    html('span', { 'data-tone': SENDER_TONES[sender.state] }, SENDER_STATES[sender.state]),
+    html('span', { 'data-tone': SENDER_TONES[sender.state] }, SENDER_STATES[sender.state] + (sender.chosen ? ', chosen by an operator' : '')),
     count(sender.priority),
     sender.state === 'standby' ? `${((sender.trail_ms ?? 0) / 1000).toFixed(1)} s` : '',
     sender.holder,

@@ -79,6 +79,7 @@
  * @property {string} address
  * @property {'starting' | 'on-air' | 'standby' | 'stalled' | 'ended'} state
  * @property {number} [priority]
+ * @property {boolean} [chosen] by an operator, whatever its priority
  * @property {number} [trail_ms] what its trail would add to the gap, if it took over now
  * @property {string} codec
  * @property {{width: number, height: number, bitrate: number}[] | null} layers

@@ -7,6 +7,9 @@ const SETTLE_MS = 1000;
 // Video starts again this far before it is scrolled into view.
 const LEAD = '25%';
 
+// A browser stops drawing another site's hidden frame. This many readings without a drawing show that, where a busy page delays both.
+const UNDRAWN_READINGS = 20;
+
 const UNSEEN = 0;
 /** The height of a video that is seen, at a size that cannot be known. */
 const UNKNOWN = Infinity;
@@ -25,12 +28,16 @@ export class Exposure {
   /** @type {number | undefined} */
   #height;
   #neededAt = 0;
+  /** How many readings have been made since a drawing was asked for. */
+  #undrawn = 0;
+  #tellsOfWindow;
 
   /** @param {HTMLVideoElement} video */
   constructor(video) {
     this.#video = video;
     // Some browsers do not tell a page of their picture-in-picture, for which a viewer may well scroll away.
-    if ('requestPictureInPicture' in video || 'webkitPresentationMode' in video) {
+    this.#tellsOfWindow = 'requestPictureInPicture' in video || 'webkitPresentationMode' in video;
+    if (this.#tellsOfWindow) {
       new IntersectionObserver((entries) => (this.#inView = entries.at(-1)?.isIntersecting ?? true), { rootMargin: LEAD }).observe(video);
     }
     video.addEventListener('enterpictureinpicture', (event) => (this.#window = /** @type {PictureInPictureEvent} */ (event).pictureInPictureWindow));
@@ -57,14 +64,44 @@ export class Exposure {
     if (!this.#placed) return UNKNOWN;
     const { width, height } = video.getBoundingClientRect();
     const scrolledAway = !this.#inView && page === document && !video.matches(':fullscreen, :fullscreen *');
-    if (scrolledAway || width * height === 0 || video.checkVisibility?.({ visibilityProperty: true }) === false) return UNSEEN;
-    if (video.clientWidth !== this.#width) this.#natural = video.clientWidth === (video.videoWidth || 300) && video.clientHeight === (video.videoHeight || 150);
+    if (scrolledAway || width * height === 0 || isHidden(video) || this.#frameIsUndrawn(page)) return UNSEEN;
+    if (video.clientWidth !== this.#width) this.#natural = takesOwnSize(video);
     this.#width = video.clientWidth;
     if (this.#natural) return UNKNOWN;
     const fitted = width * (video.videoHeight / video.videoWidth || 9 / 16);
     const shown = getComputedStyle(video).objectFit === 'contain' ? Math.min(height, fitted) : Math.max(height, fitted);
     return stepFor(shown * devicePixelRatio * (visualViewport?.scale ?? 1));
   }
+
+  /** @param {Document} page the video's */
+  #frameIsUndrawn(page) {
+    if (!this.#tellsOfWindow || page !== document || window.top === window) return false;
+    if (this.#undrawn++ === 0) requestAnimationFrame(() => (this.#undrawn = 0));
+    return this.#undrawn > UNDRAWN_READINGS;
+  }
+}
+
+/**
+ * Whether a style hides an element, or a frame around it in a page of the same origin.
+ * @param {Element | null | undefined} element
+ * @returns {boolean}
+ */
+function isHidden(element) {
+  return !!element && (element.checkVisibility?.({ visibilityProperty: true }) === false || isHidden(element.ownerDocument.defaultView?.frameElement));
+}
+
+/**
+ * Whether a video's size comes from its pictures. A style may give it the very same size, so it is tried as if they were larger.
+ * @param {HTMLVideoElement} video
+ */
+function takesOwnSize(video) {
+  const { clientWidth: width, clientHeight: height, style } = video;
+  if (width !== (video.videoWidth || 300) || height !== (video.videoHeight || 150)) return false;
+  const { contain, containIntrinsicSize } = style;
+  Object.assign(style, { contain: 'size', containIntrinsicSize: `${width + 2}px ${height + 2}px` });
+  const follows = video.clientWidth !== width && video.clientHeight !== height;
+  Object.assign(style, { contain, containIntrinsicSize });
+  return follows;
 }
 
 /** @param {number} pixels */

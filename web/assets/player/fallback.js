@@ -31,6 +31,7 @@ export class Fallback {
   #token;
   #broadcast;
   #enabled;
+  #adaptive;
   #mirrors = new Mirrors();
   /** Whether the last frame that was shown came by HLS. A new playback may then have another sender, as across a split. */
   #restarting = false;
@@ -39,6 +40,8 @@ export class Fallback {
   /** When the video last moved, or HLS was last asked for a stream. */
   #activeAt = 0;
   #main = '';
+  /** When another stream was chosen while HLS played. */
+  #switchedAt = -Infinity;
   #nextLookAt = 0;
   /** Whether a door has been asked for packagers, and has answered or failed. */
   #looked = false;
@@ -59,6 +62,7 @@ export class Fallback {
     this.#token = token;
     this.#broadcast = options.broadcast;
     this.#enabled = options.fallback !== false && canPlayHLS();
+    this.#adaptive = options.adaptive !== false;
   }
 
   /** Why the viewer watches by HLS, and how far behind the packager. It is undefined unless HLS is playing. */
@@ -86,6 +90,7 @@ export class Fallback {
   explain(refusal) {
     if (this.status) return undefined;
     if (this.#reason && !this.#lineup.denial && !this.#lineup.live.includes(this.#main)) return new Refusal('not-live', 'the chosen stream is not live');
+    if (this.#reason && performance.now() - this.#switchedAt < STALL_MS) return undefined;
     const mayPlay = this.#enabled && !this.#unsupported && (this.#mirrors.first || !this.#looked);
     if (!mayPlay || !refusal || refusal.passing || this.#patienceWith(refusal) === undefined) return refusal;
     return this.#lineup.denial ?? (this.#lineup.offAir ? this.#lineup.excuse : undefined);
@@ -110,6 +115,7 @@ export class Fallback {
     if (due && this.#mirrors.first) this.#reason = refusal.reason;
     if (!this.#reason) return;
     if (main !== this.#main && this.#main) this.#nextLookAt = 0; // the chosen stream may have ended since the last look
+    if (main !== this.#main && this.status) this.#switchedAt = now;
     if (main !== this.#main) [this.#main, this.#activeAt, this.#restarting] = [main, now, false];
     for (const picture of pictures) picture.lend(picture.name === main ? this.#stateOf(now, picture) : 'idle');
     this.#play(now, pictures.find(({ name }) => name === main), layer);
@@ -157,6 +163,10 @@ export class Fallback {
    */
   #play(now, picture, layer) {
     const current = this.#current;
+    if (current?.playback.denied) { // only a door's verdict counts, and says why
+      [current.playback.denied, this.#nextLookAt] = [false, 0];
+      this.#lineup.showToken();
+    }
     if (!current) {
       if (!picture || this.#lineup.offAir || !this.#backoff.ready(now)) return;
       const path = `/hls/${encodeURIComponent(this.#broadcast)}/${encodeURIComponent(picture.name)}/index.m3u8`;
@@ -169,7 +179,8 @@ export class Fallback {
       this.#stop();
     } else if (current.picture !== picture || current.playback.outdated) this.#stop();
     else {
-      current.playback.steer(layer, this.#viewer.languages.current);
+      const { seen, height } = this.#adaptive ? current.picture.exposure.read(now) : { seen: true, height: 0 };
+      current.playback.steer({ layer: seen ? layer : 0, height }, this.#viewer.languages.current);
       this.#follow(now);
     }
   }

@@ -13,6 +13,9 @@ const DELAY_PER_STALL_S = 0.2;
 // How often the index is read again while it lacks the wanted commentary.
 const INDEX_AGAIN_MS = 2000;
 const KEPT_BEHIND_S = 10;
+// A video that starts at its very end goes back to its first frame, so a recording starts at least this long before.
+const LAST_S = 1;
+const DENIALS = [401, 403];
 const TICKS_PER_MS = 90;
 // hls.js takes a growing recording for a live stream, and jumps to its live point if one rendition starts after another. This makes that point the start.
 const FOR_RECORDINGS = { startPosition: 0, liveSyncDuration: 1e9, maxLiveSyncPlaybackRate: 1 };
@@ -24,6 +27,8 @@ const FOR_RECORDINGS = { startPosition: 0, liveSyncDuration: 1e9, maxLiveSyncPla
  * @property {number} [date] a time of day in ms, which goes first where the browser tells of such times
  */
 
+/** The highest layer that is wanted, and the height at which it is shown, in pixels, or 0 for any. @typedef {{layer: number, height: number}} Ceiling */
+
 /**
  * Returns the place in a recording, in seconds.
  * @param {RecordingStart} start
@@ -31,7 +36,7 @@ const FOR_RECORDINGS = { startPosition: 0, liveSyncDuration: 1e9, maxLiveSyncPla
  * @param {{start: number, duration: number, programDateTime: number | null}[]} segments
  */
 export function placeOf({ seconds, date }, duration, segments) {
-  if (date === undefined || segments.length === 0) return Math.max(seconds < 0 ? duration + seconds : Math.min(seconds, duration), 0);
+  if (date === undefined || segments.length === 0) return Math.max(seconds < 0 ? duration + seconds : Math.min(seconds, duration - LAST_S), 0);
   const segment = segments.find((each) => date < Number(each.programDateTime) + 1000 * each.duration);
   return segment ? segment.start + Math.max(date - Number(segment.programDateTime), 0) / 1000 : segments[segments.length - 1].start;
 }
@@ -62,6 +67,16 @@ function angleOf(segment) {
   return (segment.initSegment ?? segment).relurl?.match(/(?:init|inband)-(?:av1-|h265-)?turn(\d)-/)?.[1] ?? '0';
 }
 
+/**
+ * Returns the highest layer to play: the lowest that has the wanted height, unless a lower one is wanted.
+ * @param {{height: number}[]} layers the lowest first
+ * @param {Ceiling} ceiling
+ */
+export function layerWithin(layers, { layer, height }) {
+  const enough = height > 0 ? layers.findIndex((each) => each.height >= height) : -1;
+  return enough < 0 ? layer : Math.min(enough, layer);
+}
+
 function hasMediaSource() {
   return 'MediaSource' in globalThis || 'ManagedMediaSource' in globalThis;
 }
@@ -77,6 +92,8 @@ export class HLSPlayback {
   failed = false;
   /** Whether that error says that the stream or the browser has no codec for HLS. */
   unsupported = false;
+  /** Whether a packager has refused the token. Its owner may reset this. */
+  denied = false;
   /** How much later its sender may place a picture than that of an earlier playback, in 90 kHz ticks. The index states it. */
   restartSkipTicks = 0;
   /** Whether the index, which hls.js reads only once, has gained the commentary that the viewer wants, or the camera has been turned. */
@@ -104,7 +121,7 @@ export class HLSPlayback {
     else forbidSeekingBack(video, this.#closing.signal);
     video.addEventListener('error', () => (this.failed = true), { signal: this.#closing.signal });
     const started = hasMediaSource() ? this.#start(path, mirrors, token, from) : this.#startNatively(`${path}?audio=aac&token=${encodeURIComponent(token())}`, mirrors, !from);
-    started.catch((error) => ([this.failed, this.unsupported] = [true, error?.status === 422]));
+    started.catch((error) => ([this.failed, this.unsupported, this.denied] = [true, error?.status === 422, DENIALS.includes(error?.status)]));
   }
 
   /**
@@ -139,6 +156,7 @@ export class HLSPlayback {
       // A playlist that no packager can continue needs a new index.
       const ofPlaylist = details === Hls.ErrorDetails.LEVEL_LOAD_ERROR || details === Hls.ErrorDetails.AUDIO_TRACK_LOAD_ERROR;
       this.failed ||= fatal || (ofPlaylist && response?.code === 404);
+      this.denied ||= DENIALS.includes(response?.code ?? 0);
       this.unsupported ||= response?.code === 422 || details === Hls.ErrorDetails.MANIFEST_INCOMPATIBLE_CODECS_ERROR;
     });
     hls.on(Hls.Events.MANIFEST_LOADED, (_, { sessionData }) => {
@@ -191,12 +209,13 @@ export class HLSPlayback {
 
   /**
    * Applies the viewer's choices, and keeps up with the stream.
-   * @param {number} layer the highest wanted
+   * @param {Ceiling} ceiling
    * @param {string} language
    */
-  steer(layer, language) {
+  steer(ceiling, language) {
     const hls = this.#hls;
     if (!hls?.latestLevelDetails) return;
+    const layer = layerWithin(hls.levels, ceiling);
     if (hls.autoLevelCapping !== layer) hls.autoLevelCapping = layer;
     const live = hls.liveSyncPosition ?? 0;
     if (this.#video.played.length > 0 && !this.#video.paused && live - this.#video.currentTime > MAX_EXTRA_DELAY_S) this.#video.currentTime = live;

@@ -1,6 +1,7 @@
 import { Refusal } from '../common/refusal.js';
 import { pickCodecs } from '../common/sdp.js';
 import { later, outlivesDrain } from './cursor.js';
+import { Mistiming } from './mistiming.js';
 import { SEIQueue } from './sei-queue.js';
 import { tapSEI } from './sei.js';
 
@@ -27,8 +28,11 @@ export class Line {
   soundStamp;
   /** Where a draining edge wants the next session to start. @type {number | undefined} */
   handover;
-  /** Whether the edge has said that it is draining. */
-  draining = false;
+  /** When it last played a new frame that carried such a cursor, and a new picture past the cursor that did not, in ms. */
+  markedAt = -Infinity;
+  resumedAt = -Infinity;
+  /** The timestamps of the last picture that the receiver has told of, and of the last frames that carried a cursor. @type {Record<string, number | undefined>} */
+  #told = {};
   /** While it plays, the sound has an element of its own, because it changes over before the picture in a drain. @type {HTMLAudioElement | undefined} */
   speaker;
   /** How far its audio would run ahead of the main video, in a browser whose receivers cannot be told to wait. */
@@ -39,6 +43,7 @@ export class Line {
   keyless = false;
   /** Whether it said that the browser lacks the stream's codec. */
   undecodable = false;
+  mistiming = new Mistiming();
   closed = false;
   video;
   audio;
@@ -63,14 +68,18 @@ export class Line {
 
   /** Reads the receiver. Unlike frame callbacks, this goes on working in a hidden tab. */
   poll() {
-    this.reach(this.video.getSynchronizationSources()[0]?.rtpTimestamp);
+    const played = this.video.getSynchronizationSources()[0]?.rtpTimestamp;
+    this.reach(played);
     const stamp = this.audio.getSynchronizationSources()[0]?.rtpTimestamp;
     const [video, audio] = [readMarks(this.video), readMarks(this.audio)];
     this.publication = video.publication ?? this.publication;
     this.soundPublication = audio.publication ?? this.soundPublication;
     // The sound repeats the picture's cursor, for when that stands still. A picture that has not begun has none.
     const mark = video.cursors[0] ?? audio.cursors[0];
-    this.draining ||= mark !== undefined;
+    const isNew = (/** @type {string} */ key, /** @type {number | undefined} */ timestamp) => timestamp !== undefined && this.#told[key] !== (this.#told[key] = timestamp);
+    if ([isNew('video', video.markedAt), isNew('audio', audio.markedAt)].includes(true)) this.markedAt = performance.now();
+    // This goes by the receiver alone, whose marks may trail the screen.
+    else if (isNew('played', played) && outlivesDrain({ cursor: played, handover: mark }, video.markedAt)) this.resumedAt = performance.now();
     if (this.cursor !== undefined) this.handover ??= mark;
     if (outlivesDrain(this, video.markedAt)) this.handover = undefined;
     if (stamp !== undefined && stamp !== this.soundStamp) this.heardAt = performance.now();

@@ -131,6 +131,11 @@ export class Lineup {
     this.#nextLookAt = 0;
   }
 
+  /** Has the next look show the token, where it might have used the shared address. */
+  showToken() {
+    this.#lists.forget();
+  }
+
   /**
    * @param {number} now ms
    * @param {boolean} standing whether every picture has stopped

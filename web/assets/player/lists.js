@@ -24,6 +24,11 @@ export class Lists {
     this.#path = `/streams/${encodeURIComponent(broadcast)}`;
   }
 
+  /** Forgets the shared address. */
+  forget() {
+    this.#shared = null;
+  }
+
   /**
    * Rejects with a Refusal.
    * @param {number} now ms

@@ -12,7 +12,7 @@ const player = new Player(document.body, {
   edge: setting('edge'),
   timedData: flag('messages'),
   captions: flag('captions') ? (CHANNELS.find((name) => name === channel) ?? 'off') : undefined,
-  playoutDelay: setting('playout-delay') ? Number(setting('playout-delay')?.replace(/ms$/, '')) : undefined,
+  playoutDelay: setting('playout-delay'),
   language: setting('language'),
   rewind: flag('rewind') || flag('replay'),
 });

@@ -130,6 +130,7 @@ export class Player {
   }
 
   toggleFigures() {
+    if (this.#replay) return; // they are of the live session
     this.#figures.element.hidden = !this.#figures.element.hidden;
     this.#figures.render(this.viewer);
     this.#render();
@@ -161,8 +162,9 @@ export class Player {
   #press(event) {
     if (event.ctrlKey || event.metaKey || event.altKey) return;
     const key = event.key.toLowerCase();
-    const picture = this.viewer.pictures[Number(key) - 1];
-    if (picture) this.#choose(picture);
+    const [replay, index] = [this.#replay, Number(key) - 1];
+    if (replay?.streams[index]) replay.stream = replay.streams[index];
+    else if (!replay && this.viewer.pictures[index]) this.#choose(this.viewer.pictures[index]);
     else if (key === 'm') this.toggleSound();
     else if (key === 'c') this.toggleCaptions();
     else if (key === 's') this.toggleFigures();

@@ -35,7 +35,7 @@ const FLAGS = 'a=spillway-overlap\r\na=spillway-asks-again\r\na=spillway-names\r
  * @property {boolean} [stalled] that session's video has stalled, and the door is to decide whether another edge would do better
  * @property {string} [edge] the one to try first
  * @property {number} [waited] for the broadcast to start, in ms, which tells which of an account's screens is the newest
- * @property {number} [playoutDelay] in ms, if the site fixes it
+ * @property {number | string} [playoutDelay] in ms unless it has a unit, if the site fixes it
  */
 
 /** @param {Sighting} last */
@@ -69,7 +69,7 @@ export function watchPath(broadcast, choices, { ticket, avoid, from, replaces, s
   if (replaces) query.set('replaces', replaces);
   if (stalled) query.set('stalled', '1');
   if (waited) query.set('waited', String(waited));
-  if (playoutDelay !== undefined) query.set('playout-delay', `${playoutDelay}ms`);
+  if (playoutDelay !== undefined) query.set('playout-delay', `${playoutDelay}${Number.isFinite(Number(playoutDelay)) ? 'ms' : ''}`);
   return `/whep/${encodeURIComponent(broadcast)}?${query}`;
 }
 

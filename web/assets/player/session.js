@@ -6,6 +6,7 @@ import { Refusal } from '../common/refusal.js';
 import { Bulletin } from './bulletin.js';
 import { CommentaryDelay } from './commentary-delay.js';
 import { edgeOfPair, selectedEdge } from '../common/migration.js';
+import { Drain } from './drain.js';
 import { MAX_LINES, extendAnswer, readLines } from './late-lines.js';
 import { Line } from './line.js';
 import { Progress } from './progress.js';
@@ -15,9 +16,6 @@ import { prepareSEI } from './sei.js';
 
 /** @import { Doors, Interest } from '../common/doors.js' */
 /** @import { Placement, StreamChoice } from './request.js' */
-
-// A drain marks every line at once, but each mark is seen only when that line's next frame is.
-const COLLECT_MS = 250;
 
 /** One WHEP session with an edge, carrying every stream. */
 export class Session {
@@ -52,7 +50,7 @@ export class Session {
   /** Numbers the requests, so that the edge ignores one that a slow door brings late. */
   #serial = 0;
   #patchBackoff = new Backoff();
-  #drainSeenAt = Infinity;
+  #drain = new Drain();
   /** @type {{refusal: Refusal, token: string | undefined} | undefined} */
   #dismissal;
 
@@ -164,9 +162,10 @@ export class Session {
     this.#commentaries.follow(this.connection.stats, this.lines[0]?.video.track.id);
     for (const line of this.lines) {
       line.poll();
+      line.mistiming.sample(now, line.cursor, stats.find((entry) => entry.type === 'inbound-rtp' && entry.trackIdentifier === line.video.track.id)?.framesReceived);
       line.leadMs = this.#commentaries.lead(line.audio);
     }
-    if (this.lines.some((line) => line.draining)) this.#drainSeenAt = Math.min(this.#drainSeenAt, now);
+    this.#drain.follow(now, this.lines);
   }
 
   /**
@@ -174,7 +173,7 @@ export class Session {
    * @param {number} now ms
    */
   draining(now) {
-    return now - this.#drainSeenAt >= COLLECT_MS || this.lines.every((line) => line.draining);
+    return this.#drain.due(now);
   }
 
   /** @param {string} name */

@@ -29,7 +29,7 @@ export function summaryOf({ state, main, quality, languages, sound, refusal, ses
   return JSON.stringify([state, main, quality, languages.current, languages.all, sound.muted, sound.volume, refusal?.reason, refusal?.waitMs, session?.edge, states, !!behindLive]);
 }
 
-/** @typedef {'join' | 'lost' | 'drain' | 'lineup' | 'false-start' | 'stalled'} Cause */
+/** @typedef {'join' | 'lost' | 'drain' | 'lineup' | 'false-start' | 'mistimed' | 'stalled'} Cause */
 
 /**
  * Returns why the viewer needs a new session, if it does.
@@ -45,6 +45,7 @@ export function causeOf(now, stage, { names, only }, restarted) {
   if (session.connection.lost) return 'lost';
   if (session.draining(now)) return 'drain';
   if (session.progress.falseStart && !restarted) return 'false-start';
+  if (names.some((name) => session.line(name)?.mistiming.stuck)) return 'mistimed';
   // An edge ends a session that may add streams soon after its token has been narrowed to one.
   const serves = names.every((name) => !session.line(name) || stage.serves(name));
   return serves && session.canCarry(names) && !(only && session.open && session.renewed) ? undefined : 'lineup';

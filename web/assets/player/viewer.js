@@ -260,13 +260,13 @@ export class Viewer extends EventTarget {
   /** @param {import('./state.js').Cause} cause */
   async #replaceSession(cause) {
     const old = this.session;
-    const stalled = cause === 'stalled';
+    const [stalled, stuck] = [cause === 'stalled', cause === 'stalled' || cause === 'mistimed'];
     const moving = cause === 'lost' || cause === 'drain' || stalled;
     const askedAt = performance.now();
     if (moving && !this.#refusal) this.doors.preferOthers();
     this.#stage.arrange(this.#lineup.names);
     this.#announce(askedAt); // so that new pictures are laid out, and the offer can give their size
-    const choices = this.#wishes.choices(askedAt).map((choice) => (stalled ? { ...choice, playing: false } : choice));
+    const choices = this.#wishes.choices(askedAt).map((choice) => (stuck ? { ...choice, playing: false } : choice));
     const session = (this.#next = await Session.create(this.doors, choices, Math.min(this.#wait.since, askedAt)));
     const wanted = () => !this.#pageHidden && !this.#replay && !session.connection.closed && (cause !== 'lost' || !!old?.connection.lost) &&
       (!stalled || !!old?.progress.stalled(performance.now()));
@@ -281,7 +281,7 @@ export class Viewer extends EventTarget {
       await session.connection.start(old?.connection);
       if (mayWake) await session.connection.handshake(wanted);
       if (!wanted()) return;
-      if (old && (old.connection.lost || stalled)) this.#stage.retire(old);
+      if (old && (old.connection.lost || stuck)) this.#stage.retire(old);
       this.#stage.add(session);
       this.#restarted = cause === 'false-start';
       if (moving && !old?.left) this.moves++;

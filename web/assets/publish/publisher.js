@@ -43,6 +43,7 @@ const DISMISSALS = ['replaced', 'revoked'];
  * @typedef {object} Status
  * @property {'starting' | 'on-air' | 'standby' | 'ended'} state
  * @property {boolean} [takes_over] whether a standby outranks the sender on air
+ * @property {boolean} [chosen] whether it is the sender that an operator has chosen, if one has
  * @property {string[]} [warnings]
  * @property {number} [quiet_ms] how long it has had no media
  * @property {string} [reason] why it has ended
