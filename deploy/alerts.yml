@@ -26,8 +26,14 @@ groups:
           sum by (zone) (spillway_demand_ratio * spillway_seats or spillway_viewers)
           / sum by (zone) (spillway_seats and on (instance) spillway_state{state="ready"} == 1)
       # A zone's edges for a demand of 70%. It rises at once, and falls only 10 minutes after the demand has.
+      # The reserve is as many edges in a smaller zone, so it is left out of what shrinks. An edge of 0.8.0 does not export it.
       - record: spillway:zone_edges_needed
-        expr: clamp_min(ceil(spillway:zone_demand:ratio * count by (zone) (spillway_seats and on (instance) spillway_state{state="ready"} == 1) / 0.7), 2)
+        expr: >
+          clamp_min(ceil(
+            spillway:zone_demand:ratio * count by (zone) (spillway_seats and on (instance) spillway_state{state="ready"} == 1) / 0.7
+            + clamp_min(1 - spillway:zone_demand:ratio / 0.7, 0)
+            * sum by (zone) ((spillway_reserve_ratio or 0 * spillway_seats) and on (instance) spillway_state{state="ready"} == 1)
+          ), 2)
       - record: spillway:zone_edges_wanted
         expr: max_over_time(spillway:zone_edges_needed[10m])
       # The counts keep one bad link in a rehearsal from paging anybody. Viewers thaw together at
@@ -88,10 +94,13 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The picture of {{ $labels.stream }} has stopped, while its sound goes on."
+      # A gateway's second session stands by too, and is no spare for its encoder.
       - alert: SpillwayStandbyGone
         expr: >
-          max by (stream) (max_over_time(spillway_standby_senders[15m])) > 0
-          and on (stream) spillway_stream_live unless on (stream) spillway_standby_senders > 0
+          (
+            (max by (stream) (max_over_time(spillway_standby_senders[15m])) > 0 unless on (stream) spillway_standby_senders > 0)
+            or (max by (stream) (max_over_time(spillway_spare_senders[15m])) > 0 unless on (stream) spillway_spare_senders > 0)
+          ) and on (stream) spillway_stream_live
         for: 30s
         labels: {severity: warn}
         annotations:

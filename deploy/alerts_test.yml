@@ -184,6 +184,40 @@ tests:
           - exp_labels: {severity: warn, stream: cup/game}
             exp_annotations: {summary: "cup/game had a standby sender, and has none now."}
 
+  - name: a spare encoder that goes is missed, although a gateway's second session still stands by
+    interval: 5s
+    input_series:
+      - {series: 'spillway_stream_live{instance="edge", stream="cup/game"}', values: 1x40}
+      - {series: 'spillway_standby_senders{instance="b", stream="cup/game"}', values: 2x11 1x28}
+      - {series: 'spillway_spare_senders{instance="b", stream="cup/game"}', values: 1x11 0x28}
+    alert_rule_test:
+      - {alertname: SpillwayStandbyGone, eval_time: 55s}
+      - alertname: SpillwayStandbyGone
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {severity: warn, stream: cup/game}
+            exp_annotations: {summary: "cup/game had a standby sender, and has none now."}
+
+  - name: a zone that shrinks keeps a whole edge as its reserve
+    interval: 1m
+    input_series:
+      - {series: 'spillway_state{instance="x", zone="a", state="ready"}', values: 1x3}
+      - {series: 'spillway_seats{instance="x", zone="a"}', values: 100x3}
+      - {series: 'spillway_demand_ratio{instance="x", zone="a"}', values: 0.45x3}
+      - {series: 'spillway_reserve_ratio{instance="x", zone="a"}', values: 0.3333x3}
+      - {series: 'spillway_state{instance="y", zone="a", state="ready"}', values: 1x3}
+      - {series: 'spillway_seats{instance="y", zone="a"}', values: 100x3}
+      - {series: 'spillway_demand_ratio{instance="y", zone="a"}', values: 0.45x3}
+      - {series: 'spillway_reserve_ratio{instance="y", zone="a"}', values: 0.3333x3}
+      - {series: 'spillway_state{instance="z", zone="a", state="ready"}', values: 1x3}
+      - {series: 'spillway_seats{instance="z", zone="a"}', values: 100x3}
+      - {series: 'spillway_demand_ratio{instance="z", zone="a"}', values: 0.45x3}
+      - {series: 'spillway_reserve_ratio{instance="z", zone="a"}', values: 0.3333x3}
+    promql_expr_test:
+      - expr: spillway:zone_edges_needed
+        eval_time: 2m
+        exp_samples: [{labels: 'spillway:zone_edges_needed{zone="a"}', value: 3}]
+
   - name: many frozen viewers page, and a few do not
     interval: 5s
     input_series:

@@ -81,6 +81,8 @@ func (c *drainCommand) Run(ctx context.Context) error {
 		switch {
 		case report.Spooled > 0:
 			fmt.Printf("%s: %d recordings are yet to reach the disk or the bucket, or to be announced\n", c.Node, report.Spooled)
+		case report.Relayed > 0:
+			fmt.Printf("%s: %d viewers and %d relayed ones left\n", c.Node, report.Viewers, report.Relayed)
 		case report.Empty():
 			fmt.Printf("%s: other nodes are yet to take its backups, counts, usage or orders\n", c.Node)
 		default:

@@ -17,6 +17,26 @@ var (
 	errTooManyRehearsals = signal.Refuse(signal.RateLimited, "the edge has just migrated another session on request")
 )
 
+// Reopen has a viewer overlap its session with a new one, and reports whether it can. Its way here, through a door's relay, is about to close.
+func (e *Edge) Reopen(ctx context.Context, session string) (can bool, err error) {
+	v := e.roster.find(session)
+	if v == nil {
+		return false, errNoViewer
+	}
+	outcome := make(chan bool, 1)
+	v.session.DoOrElse(func(now mono.Time) {
+		if outcome <- v.cover.CanAskAgain(now); v.state == serving && !v.departure.stranded.Load() {
+			v.moveOn(now)
+		}
+	}, func() { outcome <- false })
+	select {
+	case can = <-outcome:
+		return can, nil
+	case <-ctx.Done():
+		return false, errUnconfirmed
+	}
+}
+
 // Rehearse has a session migrate to a backup as in a drain, so that its viewer can check a device.
 func (e *Edge) Rehearse(ctx context.Context, session string) error {
 	v := e.roster.find(session)

@@ -38,14 +38,22 @@ func (e *Edge) unreservedSeats(seated overload.Audience, price overload.Rate) in
 	if e.reserved() == 0 {
 		return math.MaxInt32
 	}
-	seats := overload.Room{Viewers: e.wholeSeats()}.Part(1 - e.reserved())
-	return min(seats.Viewers, e.unreservedRoom().For(seated, price).Viewers)
+	return min(e.seatsBesideReserve(), e.unreservedRoom().For(seated, price).Viewers)
+}
+
+func (e *Edge) seatsBesideReserve() int {
+	return overload.Room{Viewers: e.wholeSeats()}.Part(1 - e.reserved()).Viewers
 }
 
 // unreservedRoom returns what newcomers may take of the path and the processor, at an edge that keeps a reserve.
-func (e *Edge) unreservedRoom() overload.Room {
+func (e *Edge) unreservedRoom() overload.Room { return e.besideReserve(e.control.decided().Movers) }
+
+func (e *Edge) besideReserve(movers overload.Room) overload.Room {
 	const dependable = 0.9 // only so much is counted on, since the moves themselves take some
-	return e.control.decided().Movers.Part(dependable * (1 - e.reserved()))
+	return movers.Part(dependable * (1 - e.reserved()))
 }
+
+// Reserve returns the share of its room that the edge keeps.
+func (e *Edge) Reserve() float64 { return e.reserved() }
 
 func (e *Edge) reserved() float64 { return math.Float64frombits(e.reserve.Load()) }

@@ -42,7 +42,7 @@ type Config struct {
 
 	Seats         int      `help:"The most newcomers that an edge admits. Viewers who fail over may fill a quarter more, and up to three times as many on lower layers (default: by cores)."`
 	WhenFull      string   `default:"refuse" enum:"lower,refuse" placeholder:"lower|refuse" help:"Whether a full edge lowers its viewers' layers to admit newcomers, or refuses those. It always lowers them for viewers who fail over."`
-	ReserveEdges  int      `placeholder:"N" help:"Refuse newcomers early enough to keep room for the viewers of the zone's N largest edges. Give every edge of the zone the same."`
+	ReserveEdges  int      `placeholder:"N" help:"Refuse newcomers early enough to keep room for the viewers of the N largest edges, of the zone and of the fleet. Give every edge the same."`
 	MaxMbit       int      `name:"max-mbit" help:"The speed of an edge's link, in Mbit/s. The edge fills 93% of it, or less if keyframes would wait over 150 ms, and then lowers layers or refuses."`
 	MaxPackets    int      `help:"The packets a second that an edge's link carries, both ways together. The edge fills 82% of them, or 78% if it has a front door."`
 	Shards        int      `help:"Goroutines that carry media (default: one per core)."`

@@ -15,6 +15,9 @@ import (
 // drainWithin allows for two of the longest groups that an edge carries.
 const drainWithin = 25 * time.Second
 
+// relayWithin allows for a usual group and the longest that a move may take.
+const relayWithin = 8 * time.Second
+
 // countsWithin allows for a first call to a distant zone.
 const countsWithin = 3 * time.Second
 
@@ -47,6 +50,9 @@ func (n *Node) Drain() <-chan struct{} {
 			var leaving sync.WaitGroup
 			defer leaving.Wait()
 			leaving.Go(func() { n.revocations.Leave(ctx) })
+			if n.relay != nil {
+				leaving.Go(func() { emptyRelay(ctx, n.relay.Sessions, n.door.AskToLeaveRelay) })
+			}
 			err := n.drainRoles(ctx)
 			if n.packager != nil {
 				err = errors.Join(err, n.packager.Drain(ctx))
@@ -67,6 +73,28 @@ func (n *Node) Drain() <-chan struct{} {
 		}()
 	})
 	return n.drain.done
+}
+
+// emptyRelay asks the relayed viewers to come through another door, and waits for those who can.
+// To wait for stock players, who cannot, would only keep the node's edge away for longer.
+func emptyRelay(ctx context.Context, sessions func() []string, askToLeave func(context.Context, string) bool) {
+	ctx, cancel := context.WithTimeout(ctx, relayWithin)
+	defer cancel()
+	for {
+		var asking sync.WaitGroup
+		var leaves atomic.Bool
+		for _, session := range sessions() {
+			asking.Go(func() { leaves.CompareAndSwap(false, askToLeave(ctx, session)) })
+		}
+		if asking.Wait(); !leaves.Load() {
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Second):
+		}
+	}
 }
 
 // handOver has a time of its own, since the roles may have used up that of the drain.

@@ -111,3 +111,22 @@ func TestOnlyASenderCanReportAFeed(t *testing.T) {
 		}
 	})
 }
+
+func TestAFeedIsReportedThroughARotationOfTheSecret(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n, passing := c.add("solo", "origin,edge"), status.FeedReport{State: status.FeedPassing}
+		shown, name := c.token(token.Publish, "cup"), ""
+		report := func() { name = c.expect(c.reportFeed(n, shown, name, passing), 204, "").header.Get("Spillway-Feed") }
+		report()
+		for range 2 {
+			c.rotateSecret() // with no report between its steps
+			for range 100 {  // more than a door passes on from strangers
+				report()
+			}
+			c.wantFeeds(n, "game passing 0")
+		}
+		c.expect(c.reportFeed(n, shown, "made-up", passing), 401, signal.Unauthorized)
+	})
+}

@@ -82,6 +82,7 @@ func (m metrics) Collect(out chan<- prometheus.Metric) {
 		s.edge(n.edge.Stats())
 		s.gauge("room", "Viewers at which newcomers are refused: by the seats, the reserve, the path or the processor.", float64(n.edge.Room()))
 		s.gauge("demand_ratio", "What the edge's viewers want, as a share of what its seats, its path and its processor carry for newcomers.", n.edge.Demand())
+		s.gauge("reserve_ratio", "The share of the edge's room that --reserve-edges keeps for viewers who fail over.", n.edge.Reserve())
 		s.backups(n.backups.Stats())
 		live, _, _ := n.liveStreams() // an unfed edge has none
 		for _, stream := range live {
@@ -223,6 +224,7 @@ func (s series) origin(stats origin.Stats) {
 		s := s.with("stream", sender.Stream.String())
 		if i == 0 || sender.Stream != stats.Senders[i-1].Stream {
 			s.gauge("standby_senders", "Senders that stand by, and can take over in time.", float64(stats.Standbys(sender.Stream)))
+			s.gauge("spare_senders", "Those of them that are not twins of the sender on air, as a gateway's second session is.", float64(stats.Spares(sender.Stream)))
 		}
 		if sender.Rank.StandsBy {
 			s = s.with("priority", strconv.Itoa(sender.Rank.Priority))

@@ -154,7 +154,7 @@ func (n *Node) join() (err error) {
 	if p.has(fleet.Edge) {
 		n.self.Size = n.edgeSize()
 	}
-	n.self.KeepsHistories = true
+	n.self.KeepsHistories, n.self.ZoneOnly = true, p.ZoneOnly
 	n.self.Protocol = cmp.Or(n.machine.Protocol, protocol.ThisRelease())
 	n.protocol = protocol.NewAgreement(n.self.Protocol)
 	n.calls, err = rpc.New(rpc.Config{

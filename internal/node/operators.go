@@ -31,6 +31,9 @@ func (n *Node) operators(tokens token.Verifier) http.Handler {
 	if n.origin != nil {
 		config.FrameSizes = n.frameSizes
 	}
+	if n.edge != nil {
+		config.Forecast = n.edge.Forecast
+	}
 	service := admin.New(config)
 	return service.Handler(api.New(service))
 }

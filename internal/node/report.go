@@ -2,7 +2,9 @@ package node
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -90,7 +92,7 @@ func (n *Node) report() status.Node {
 	if n.edge != nil {
 		stats := n.edge.Stats()
 		report.Audience, report.RequestsReceived = describeAudience(stats), stats.Requests
-		report.Demand = n.edge.Demand()
+		report.Demand, report.Reserve = n.edge.Demand(), n.edge.Reserve()
 		report.Withheld, report.Full = stats.Seats-n.edge.Room(), n.edge.Full()
 		if stats.Unconnected > 0 {
 			report.Warnings = append(report.Warnings, fmt.Sprintf("its last %d viewers never connected: check --announce, and that its --media port is open", stats.Unconnected))
@@ -98,6 +100,7 @@ func (n *Node) report() status.Node {
 		report.Warnings = append(report.Warnings, standingWarnings(stats.Health)...)
 		backups := n.backups.Stats()
 		report.Covered, report.CoveredInInterim, report.CoveredAbroad = backups.Covered, backups.CoveredInInterim, backups.CoveredAbroad
+		report.Stock = status.Stock{Uncovered: max(stats.Stock-backups.CoveredStock, backups.Stranded), Stranded: backups.Stranded}
 		report.Room, report.Capacity = n.describeRoom(stats), status.Capacity{Mbit: n.plan.MaxMbit, Packets: n.plan.MaxPackets}
 	}
 	if n.origin != nil {
@@ -126,9 +129,23 @@ func (n *Node) report() status.Node {
 			report.Setup.VoterNames = append(report.Setup.VoterNames, voter.Name)
 		}
 	}
+	if report.KnownAs = n.machineNames(); n.relay != nil {
+		report.Relayed, _ = n.relay.Relays()
+	}
 	report.Absent = len(n.fleet.View().Absent)
 	report.Drained = report.State == status.Draining && report.Empty() && n.backups.Idle() && n.drain.handedOver.Load()
 	return report
+}
+
+// machineNames returns what a gateway or an encoder on the node's machine would be known by.
+func (n *Node) machineNames() (names []string) {
+	if name, err := os.Hostname(); err == nil && n.machine.Host.Simulated == nil {
+		names = append(names, name)
+	}
+	for _, address := range n.plan.announce {
+		names = append(names, address.Unmap().String())
+	}
+	return names
 }
 
 func describeAudience(stats edge.Stats) status.Audience {
@@ -170,12 +187,16 @@ func (n *Node) describeSender(stats origin.SenderStats, requests uint64) status.
 		sender.Priority = &stats.Rank.Priority
 	}
 	sender.Trail, sender.TrailUnstated = milliseconds(stats.Trail), !stats.Rank.Trail.Stated
+	sender.AudioBitrate, sender.AudioPackets, sender.Twins = stats.Audio.Bitrate, stats.Audio.Packets, status.NoTwins
+	if twins := stats.Rank.Twins; twins != "" { // whoever knew the name itself could pass for that encoder
+		sender.Twins = fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(twins)))
+	}
 	sender.StatedTrail = stats.Rank.Trail.Length.Milliseconds()
 	if stats.State == signal.OnAir {
 		sender.RequestsReceived = requests
 	}
 	for _, layer := range stats.Layers {
-		sender.Layers = append(sender.Layers, status.Layer{Width: layer.Width, Height: layer.Height, Bitrate: layer.Bitrate, KeyframeBytes: layer.KeyframeBytes})
+		sender.Layers = append(sender.Layers, status.Layer{Width: layer.Width, Height: layer.Height, Bitrate: layer.Bitrate, Packets: layer.Packets, KeyframeBytes: layer.KeyframeBytes})
 		if layer.Codec != 0 {
 			sender.Layers[len(sender.Layers)-1].Codec = layer.Codec.String()
 		}

@@ -35,9 +35,14 @@ type Stats struct {
 }
 
 // Standbys counts a stream's senders that stand by, and can take over in time.
-func (s Stats) Standbys(stream media.StreamID) (count int) {
+func (s Stats) Standbys(stream media.StreamID) int { return s.countStandbys(stream, true) }
+
+// Spares counts those of them that would outlast the encoder on air.
+func (s Stats) Spares(stream media.StreamID) int { return s.countStandbys(stream, false) }
+
+func (s Stats) countStandbys(stream media.StreamID, withTwins bool) (count int) {
 	for _, sender := range s.Senders {
-		if sender.Stream == stream && sender.State == signal.StandingBy && !sender.SlowToStart() {
+		if sender.Stream == stream && sender.State == signal.StandingBy && !sender.SlowToStart() && (withTwins || !sender.twin) {
 			count++
 		}
 	}
@@ -55,13 +60,15 @@ type SenderStats struct {
 	Trail          time.Duration // what a takeover by it would skip; zero while it is on air
 	Codec          media.Codec
 	Layers         []TrackStats // those that have sent anything, lowest first
-	RequestsPassed uint64       // keyframe requests; one may name several layers
-	Repairs        uint64       // packets, on all tracks
-	Warnings       []Warning    // empty if the sender is healthy
+	Audio          TrackStats
+	RequestsPassed uint64    // keyframe requests; one may name several layers
+	Repairs        uint64    // packets, on all tracks
+	Warnings       []Warning // empty if the sender is healthy
 
 	PlacedSince time.Time // when it went on air, or began to stand by
 
 	mediaAt   mono.Time          // of its latest video or audio
+	twin      bool               // of the sender on air
 	outranks  bool               // it stands by only until it has proved steady
 	place     signal.SenderState // what the cascade has made of it, whatever its media does
 	placedAt  mono.Time
@@ -120,6 +127,7 @@ type TrackStats struct {
 	Codec            media.Codec // zero unless the sender has several
 	Width, Height    int
 	Bitrate          int // bit/s
+	Packets          int // a second
 	Keyframes        uint64
 	KeyframeBytes    int // of the latest
 	KeyframeInterval time.Duration
@@ -172,7 +180,7 @@ func (s *sender) review(now mono.Time) {
 	s.health.reviewed = now
 	stats := &SenderStats{
 		Stream: s.stream, Address: s.address, Rank: s.rank, Trail: s.orders.Trail, PlacedSince: cmp.Or(placedSince, time.Now()),
-		State: state, QuietFor: quietFor, mediaAt: now.Add(-quietFor), place: s.orders.State, outranks: s.orders.Outranks, placedAt: placedAt, placedFor: now.Sub(placedAt),
+		State: state, QuietFor: quietFor, mediaAt: now.Add(-quietFor), place: s.orders.State, outranks: s.orders.Outranks, twin: s.orders.Twin, placedAt: placedAt, placedFor: now.Sub(placedAt),
 		Codec: s.feedback.main.Codec, RequestsPassed: s.requests, Warnings: slices.Concat(s.diagnoseUplink(now), s.diagnoseAsking(now), s.diagnoseTrail(now)),
 	}
 	for _, t := range s.tracks {
@@ -183,6 +191,7 @@ func (s *sender) review(now mono.Time) {
 			Name: s.nameOf(t.slot), Width: int(t.width), Height: int(t.height),
 			Bitrate: t.rate.measure(now, ratePeriod), Keyframes: t.keyframes, KeyframeBytes: t.keyframeSize, Stats: t.assembler.Stats(),
 		}
+		figures.Packets = t.rate.packetRate
 		if figures.Skipped += t.dropped; t.codecs != 0 {
 			figures.Codec = s.demux.video.Layer(int(t.slot)).Codec
 		}
@@ -191,7 +200,7 @@ func (s *sender) review(now mono.Time) {
 			figures.KeyframeInterval = s.gate.Interval(t.slot)
 			stats.Layers = append(stats.Layers, figures)
 		} else {
-			stats.mediaAt = max(stats.mediaAt, t.heard)
+			stats.Audio, stats.mediaAt = figures, max(stats.mediaAt, t.heard)
 		}
 		stats.Warnings = append(stats.Warnings, s.diagnose(now, t)...)
 	}

@@ -31,6 +31,7 @@ const (
 type Orders struct {
 	State       signal.SenderState
 	Outranks    bool           // it stands by, but will take over from the sender on air
+	Twin        bool           // it stands by, and is a twin of the sender on air
 	Wanted      uint8          // bit 1<<layer is set for each layer whose keyframe is wanted
 	MayAsk      bool           // it is on air or about to be, so its keyframes are worth asking for
 	Shared      bool           // another connection may have its encoder, so each request needs a permit
@@ -139,6 +140,7 @@ func (s *Sender) Poll(now mono.Time, wall time.Time, sending Sending) Orders {
 	outranks, bid := s.priorityOnAir() < s.priority(), s.campaign.bid
 	if (s.rank.StandsBy || s.candidate.Aired() && s.contest.Source.Priority < s.rank.Priority) && s.contest.carried(now) && (s.state != bidding || bid.Against != 0) {
 		orders.State, orders.Outranks = signal.StandingBy, outranks
+		orders.Twin = s.source().Twins != 0 && s.source().Twins == s.contest.Source.Twins
 	}
 	orders.Trail = s.candidate.Trail()
 	orders.NeedsTrail, _ = s.candidate.Unmeasurable()

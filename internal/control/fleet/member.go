@@ -36,6 +36,7 @@ type Member struct {
 	Public   bool           `json:"p,omitempty"` // that door asks viewers for no token
 	Votes    string         `json:"e,omitempty"` // the ID of its list of voters, if it is on that list
 	Drained  bool           `json:"d,omitempty"` // it carries no media until it is restarted
+	ZoneOnly bool           `json:"o,omitempty"` // its zone keeps its viewers to itself
 	Size     Size           `json:"s,omitzero"`  // of its edge
 
 	KeepsState     bool `json:"k,omitempty"` // it has a state directory

@@ -9,11 +9,25 @@ type Size struct {
 	Packets int `json:"p,omitempty"`
 }
 
-// Reserve returns the share of its room that each edge of a zone must keep free, for the zone to survive the death of its largest edges.
-// Edges that gossip has lost count as such deaths, and the last edge in service is never kept empty.
-func (v *View) Reserve(zone string, deaths int) (share float64) {
+// Reserve returns the share of its room that each edge of a zone must keep free, for the largest edges' viewers to fit after their death.
+// That holds within the zone, and also among all the edges that its viewers can reach, since a small zone cannot hold its own.
+func (v *View) Reserve(zone string, deaths int) float64 {
+	confined := map[string]bool{}
+	for _, member := range slices.Concat(v.Alive, v.Absent) {
+		confined[member.Zone] = confined[member.Zone] || member.ZoneOnly
+	}
+	own := v.InZone(Edge, zone)
+	if confined[zone] || len(own) == 0 {
+		return v.reserveAmong(own, deaths)
+	}
+	open := slices.DeleteFunc(slices.Clone(v.WithRole(Edge)), func(edge Member) bool { return confined[edge.Zone] })
+	return max(v.reserveAmong(own, deaths), v.reserveAmong(open, deaths))
+}
+
+// reserveAmong counts the edges that gossip has lost as deaths, and never keeps the last edge in service empty.
+func (v *View) reserveAmong(edges []Member, deaths int) (share float64) {
 	var seats, mbit, packets []int
-	for _, edge := range v.InZone(Edge, zone) {
+	for _, edge := range edges {
 		switch {
 		case edge.Drained:
 		case v.IsAbsent(edge.Name):

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -27,6 +28,18 @@ func TestTheReserveIsTheShareOfTheZonesLargestEdges(t *testing.T) {
 		view := newView(edges("alive", c.alive...), edges("absent", c.absent...))
 		if got := view.Reserve("a", c.deaths); got != c.want || view.Reserve("b", c.deaths) != 0 {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAnEdgeThatIsAloneInItsZoneKeepsRoomForTheOtherZones(t *testing.T) {
+	for zones, want := range map[string]float64{"abcd": 0.25, "aab": 0.5, "abbb": 0.25, "abC": 0.5, "Abc": 0} { // a capital is for --zone-only
+		var members []Member
+		for i, zone := range strings.Split(zones, "") {
+			members = append(members, Member{Name: fmt.Sprint(i), Roles: []Role{Edge}, Zone: strings.ToLower(zone), ZoneOnly: zone < "a", Size: Size{Seats: 100}})
+		}
+		if got := newView(members, nil).Reserve("a", 1); got != want {
+			t.Errorf("with edges in %s, zone a keeps %v and not %v", zones, got, want)
 		}
 	}
 }

@@ -21,22 +21,26 @@ const (
 	maxFeedReport = 4 << 10
 	// feedReportsPerSecond is twice what the most feeds that the fleet lists would send to one door.
 	feedReportsPerSecond = 1024
+	// strangersPerSecond bounds the reports that a door passes on without any sign that they are genuine.
+	strangersPerSecond = 16
 	// A name and a sentence are cut to these numbers of characters.
 	maxFeedName, maxFeedDetail = 80, 400
 )
 
 var errFeedReport = signal.Refuse(signal.BadRequest, `the body must be like {"gateway":"a:1935","state":"passing"}`)
 
-// routeFeeds takes gateways' reports. The answer to a feed's first names it, and later ones repeat that name as ?feed=.
+// routeFeeds takes gateways' reports. The answer to a feed's first names it, and later ones repeat the latest name as ?feed=.
 func (d *Door) routeFeeds() {
 	if d.config.Feeds == nil {
 		return
 	}
-	pace := rate.NewLimiter(feedReportsPerSecond, feedReportsPerSecond)
+	pace, strangers := rate.NewLimiter(feedReportsPerSecond, feedReportsPerSecond), rate.NewLimiter(strangersPerSecond, strangersPerSecond)
 	d.route("/report/{broadcast}/{stream}", resource{http.MethodPost: func(w http.ResponseWriter, r *http.Request) error {
 		holder, denial := d.identifySender(r)
-		entry := gateways.Entry{ID: r.URL.Query().Get("feed"), Verified: denial == nil}
-		if denial != nil && !token.IsSessionID(d.config.Tokens.Ring, entry.ID) {
+		name := r.URL.Query().Get("feed")
+		entry := gateways.Entry{ID: token.Untag(name), Verified: denial == nil}
+		// A feed outlasts the secret that its name was made with. Only the origins can then tell that name from a made-up one.
+		if denial != nil && !token.IsSessionID(d.config.Tokens.Ring, name) && (entry.ID == "" || !strangers.Allow()) {
 			return denial
 		} else if entry.ID == "" || len(entry.ID) > maxFeedName {
 			entry.ID = token.NewSessionID(d.config.Tokens.Ring)
@@ -51,7 +55,7 @@ func (d *Door) routeFeeds() {
 		if err := gateways.Tell(r.Context(), peers.Peers{Name: d.config.Name, Calls: d.config.Calls, Members: d.config.Members}, entry); err != nil {
 			return err
 		}
-		w.Header().Set("Spillway-Feed", entry.ID)
+		w.Header().Set("Spillway-Feed", token.Retag(d.config.Tokens.Ring, entry.ID))
 		w.WriteHeader(http.StatusNoContent)
 		return nil
 	}})

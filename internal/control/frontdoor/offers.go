@@ -122,6 +122,9 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 			return err
 		}
 	}
+	if d.needsRelay(r, caller, query) && d.config.Draining() {
+		return errRelayDrains
+	}
 	d.config.Joins.CountOffer()
 	if request.Offer, err = readOffer(w, r); err != nil {
 		return err

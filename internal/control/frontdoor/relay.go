@@ -46,6 +46,15 @@ func (d *Door) findAtAny(edges []string, session string) error {
 	return err
 }
 
+// AskToLeaveRelay has the viewer of a session that a pass names open another, and reports whether it may. A stock player cannot.
+func (d *Door) AskToLeaveRelay(ctx context.Context, session string) bool {
+	edges, id, _ := strings.Cut(session, "/")
+	_, can, err := callAnyHolder(ctx, d, strings.Split(edges, holderSeparator), id, reopenCall, id)
+	return err == nil && can
+}
+
+var errRelayDrains = signal.Refuse(signal.Draining, "this door's relay is being emptied, so ask another door")
+
 // linkRelay names the address at which the client has just reached this door.
 func (d *Door) linkRelay(header http.Header, r *http.Request, edge string, grant signal.Grant) {
 	session := holderList(edge, grant.Backups) + "/" + grant.Session

@@ -33,6 +33,7 @@ const (
 	endCall      rpc.Method[string, struct{}]                       = "end"
 	renewCall    rpc.Method[renewRequest, renewReply]               = "renew"
 	layersCall   rpc.Method[layersRequest, layersReply]             = "layers"
+	reopenCall   rpc.Method[string, bool]                           = "reopen"
 	rehearseCall rpc.Method[string, struct{}]                       = "rehearse"
 	iceCall      rpc.Method[iceRequest, iceReply]                   = "ice"
 )
@@ -62,6 +63,7 @@ type Edge interface {
 	ConfirmOwner(ctx context.Context, session string) (isViewer bool, err error)
 	RelistBackups(ctx context.Context, session, fragment string) (string, error)
 	Rehearse(ctx context.Context, session string) error
+	Reopen(ctx context.Context, session string) (can bool, err error)
 	Load() signal.Load
 	Left() *signal.Left
 	Needs(signal.WatchRequest) signal.Rate
@@ -119,6 +121,7 @@ func (d SessionService) Open(calls *rpc.Endpoint) {
 		rehearseCall.Handle(calls, afterMigration(d.Edge, itself, func(ctx context.Context, session string) (struct{}, error) {
 			return struct{}{}, d.Edge.Rehearse(ctx, session)
 		}))
+		reopenCall.Handle(calls, afterMigration(d.Edge, itself, d.Edge.Reopen))
 		streamsCall.Handle(calls, func(_ context.Context, r listingRequest) (Listing, error) { return d.Streams(r.Broadcasts) })
 	}
 	if d.Origin != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"slices"
+	"strings"
 
 	"spillway.example/spillway/internal/control/secret"
 )
@@ -26,6 +27,23 @@ func IsSessionID(ring *secret.Ring, id string) bool {
 		return hmac.Equal([]byte(id[end:]), []byte(sessionTag(key, id[:end])))
 	})
 }
+
+// Retag returns a name for an ID that IsSessionID accepts for as long as the present signing secret is in the ring.
+func Retag(ring *secret.Ring, id string) string {
+	key, end := ring.Keys(secret.Sessions)[0], max(len(id)-sessionTagLength, 0)
+	if hmac.Equal([]byte(id[end:]), []byte(sessionTag(key, id[:end]))) {
+		return id
+	}
+	return id + retagMark + sessionTag(key, id+retagMark)
+}
+
+// Untag returns the ID of a name from Retag.
+func Untag(name string) string {
+	id, _, _ := strings.Cut(name, retagMark)
+	return id
+}
+
+const retagMark = "."
 
 func sessionTag(key []byte, random string) string {
 	mac := hmac.New(sha256.New, key)

@@ -133,6 +133,18 @@ func (r *Relay) Relays() (count int, room bool) {
 	return r.relays, r.relays < r.config.Most
 }
 
+// Sessions returns those that have a relay, as their passes name them.
+func (r *Relay) Sessions() (sessions []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for user := range r.passes {
+		if session := sessionOf(user); session != "" {
+			sessions = append(sessions, session)
+		}
+	}
+	return sessions
+}
+
 // Close ends every relay.
 func (r *Relay) Close() {
 	_ = r.server.Close() // its listener cannot fail

@@ -48,7 +48,7 @@ func (s *sound) rate(tariff Tariff, audio *cache.Track, copies int) overload.Rat
 	if s.track.Duplicates() {
 		return tariff.Track(audio, 0).Times(float64(1 + copies))
 	}
-	return tariff.payload(float64((1+copies)*audio.Rate()), float64(audio.PacketRate()))
+	return tariff.Payload(float64((1+copies)*audio.Rate()), float64(audio.PacketRate()))
 }
 
 // planRedundancy chooses how many extra copies of its audio the viewer is sent. The copies take at most half

@@ -169,7 +169,7 @@ func (d *demand) state(streams []stream, budget int, bursting bool) {
 		d.flow[level].Store(d.tariff.Session(rate))
 	}
 	if sending == (overload.Rate{}) { // its heartbeats take some of that room
-		hidden = hidden.Plus(d.tariff.payload(0, 1/thinHeartbeat.Seconds()).Times(-1))
+		hidden = hidden.Plus(d.tariff.Payload(0, 1/thinHeartbeat.Seconds()).Times(-1))
 	}
 	d.hidden.Store(overload.Rate{Bits: max(hidden.Bits, 0), Packets: max(hidden.Packets, 0)})
 	d.keyframe.Store(int64(keyframe))

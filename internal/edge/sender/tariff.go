@@ -21,11 +21,11 @@ type Tariff struct {
 
 // Track returns a track's rate and a rise of so many bit/s.
 func (c Tariff) Track(t *cache.Track, rise int) overload.Rate {
-	return c.payload(float64(t.Rate()+rise), max(float64(t.PacketRate())+float64(rise)/(8*media.MaxPayload), 0))
+	return c.Payload(float64(t.Rate()+rise), max(float64(t.PacketRate())+float64(rise)/(8*media.MaxPayload), 0))
 }
 
-// payload adds padding and headers to a payload of so many bits and packets a second.
-func (c Tariff) payload(payload, packets float64) overload.Rate {
+// Payload adds padding and headers to a payload of so many bits and packets a second.
+func (c Tariff) Payload(payload, packets float64) overload.Rate {
 	rate := overload.Rate{Bits: payload + 8*(packetOverhead+transport.WireOverhead)*packets, Packets: packets}
 	if c.Exact {
 		return rate

@@ -48,6 +48,8 @@ type Config struct {
 	BarClient func(broadcast, client string)
 	// FrameSizes answers sizesCall. It is nil unless the node is an origin.
 	FrameSizes func(media.StreamID) map[int][]check.Frame
+	// Forecast answers forecastCall. It is nil unless the node is an edge.
+	Forecast func([]status.Programme) status.Admission
 	// MakePicture returns a stream's latest keyframe as a JPEG. It is nil unless the node is a packager.
 	MakePicture func(ctx context.Context, stream media.StreamID, width int) ([]byte, error)
 }
@@ -73,6 +75,11 @@ func New(config Config) *Service {
 	if config.MakePicture != nil {
 		pictureCall.Handle(config.Calls, func(ctx context.Context, r pictureRequest) ([]byte, error) {
 			return config.MakePicture(ctx, r.Stream, r.Width)
+		})
+	}
+	if config.Forecast != nil {
+		forecastCall.Handle(config.Calls, func(_ context.Context, programmes []status.Programme) (status.Admission, error) {
+			return config.Forecast(programmes), nil
 		})
 	}
 	if config.FrameSizes != nil {

@@ -21,6 +21,9 @@ import (
 // sizesCall has an origin note the sizes of a stream's frames, and returns those so far by their sender's priority. Their times count from the call.
 const sizesCall rpc.Method[media.StreamID, map[int][]check.Frame] = "frame-sizes"
 
+// forecastCall asks an edge how many viewers it would admit.
+const forecastCall rpc.Method[[]status.Programme, status.Admission] = "forecast"
+
 const (
 	// mostMeasured is how many streams one check measures.
 	mostMeasured = 64
@@ -32,7 +35,8 @@ const (
 // Check judges the fleet, after it has measured the standbys that need it for some time.
 func (s *Service) Check(ctx context.Context, viewers int, measure time.Duration) (status.Verdict, error) {
 	view := s.survey.present()
-	streams := slices.DeleteFunc(view.Streams(""), func(stream status.Stream) bool {
+	before := view.Streams("")
+	streams := slices.DeleteFunc(slices.Clone(before), func(stream status.Stream) bool {
 		return measure == 0 || !stream.Live || len(check.Measurable(stream)) == 0
 	})
 	streams = streams[:min(len(streams), mostMeasured)]
@@ -42,7 +46,47 @@ func (s *Service) Check(ctx context.Context, viewers int, measure time.Duration)
 		measuring.Go(func() { trails[i] = s.measureTrails(ctx, stream, measure) })
 	}
 	measuring.Wait()
-	return check.Judge(view, viewers, slices.Concat(trails...)), ctx.Err()
+	if len(streams) > 0 { // the verdict is of the fleet as it is now
+		view = s.survey.present()
+	}
+	var evidence check.Evidence
+	now := map[string]status.Stream{}
+	for _, stream := range view.Streams("") {
+		now[stream.Broadcast+"/"+stream.Name] = stream
+	}
+	for _, stream := range before {
+		if name := stream.Broadcast + "/" + stream.Name; len(now[name].Senders) == 0 {
+			evidence.Gone = append(evidence.Gone, name)
+		}
+	}
+	for i, stream := range streams { // a trail is measured against one sender
+		if was, is := onAirOf(stream), onAirOf(now[stream.Broadcast+"/"+stream.Name]); was.Origin == is.Origin && was.Rank() == is.Rank() {
+			evidence.Trails = append(evidence.Trails, trails[i]...)
+		}
+	}
+	if viewers > 0 {
+		evidence.Admissions = s.admissions(ctx, view)
+	}
+	return check.Judge(view, viewers, evidence), ctx.Err()
+}
+
+// admissions asks each ready edge how many viewers it would admit.
+func (s *Service) admissions(ctx context.Context, view status.Fleet) map[string]status.Admission {
+	var edges []string
+	for _, node := range view.Nodes {
+		if node.State == status.Ready && node.Has("edge") {
+			edges = append(edges, node.Name)
+		}
+	}
+	return peers.Call(ctx, s.Peers, edges, forecastCall, view.Programmes())
+}
+
+// onAirOf returns the zero Sender if none is.
+func onAirOf(stream status.Stream) (onAir status.Sender) {
+	if i := slices.IndexFunc(stream.Senders, func(sender status.Sender) bool { return sender.State == signal.OnAir }); i >= 0 {
+		onAir = stream.Senders[i]
+	}
+	return onAir
 }
 
 // measureTrails stops as soon as it has found all of a stream's.
@@ -63,7 +107,7 @@ func (s *Service) measureTrails(ctx context.Context, stream status.Stream, measu
 }
 
 func trailsOf(stream status.Stream, sizes map[string]map[int][]check.Frame) (trails []status.Trail) {
-	onAir := stream.Senders[slices.IndexFunc(stream.Senders, func(sender status.Sender) bool { return sender.State == signal.OnAir })]
+	onAir := onAirOf(stream)
 	for _, standby := range check.Measurable(stream) {
 		trail := status.Trail{Broadcast: stream.Broadcast, Stream: stream.Name, Priority: standby.Rank()}
 		if lag, found := check.Lag(sizes[onAir.Origin][onAir.Rank()], sizes[standby.Origin][standby.Rank()]); found && (standby.Rank() != onAir.Rank() || standby.Origin != onAir.Origin) {

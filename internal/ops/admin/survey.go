@@ -132,6 +132,7 @@ func (s *survey) ask(member fleet.Member) status.Node {
 	if err != nil {
 		return silentReport(s.config.Members(), member, err.Error())
 	}
+	report.Machine = member.Link.Addr().String()
 	return report
 }
 

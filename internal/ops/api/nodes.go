@@ -41,7 +41,7 @@ func (a *api) addNodes() {
 	})
 	add(a, huma.Operation{
 		OperationID: "list-zones", Method: http.MethodGet, Path: "/zones", Summary: "Get each zone's demand, for an autoscaler",
-		Description: "A zone needs `edges` times `demand`, divided by the share that you aim at.",
+		Description: "A zone needs `edges` times `demand`, divided by the share that you aim at. Before you remove edges, take `reserved` from `edges`, and add it to the result.",
 	}, func(ctx context.Context, _ *struct{}) (zoneList, error) {
 		view := a.fleet.Fleet(false)
 		return zoneList{view.Zones(), a.fleet.Unreached(ctx, view, fleet.Edge)}, nil

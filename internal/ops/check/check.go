@@ -4,9 +4,11 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"net/netip"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
 	"spillway.example/spillway/internal/control/signal"
@@ -32,17 +34,30 @@ func (j *judge) warn(subject, problem, remedy string) { j.note(false, subject, p
 
 const wholeFleet = "the fleet"
 
+// Evidence is what has been gathered for a verdict, beside the fleet view.
+type Evidence struct {
+	Trails []status.Trail
+	// Admissions has the answers of the edges, by name, for the view's programmes.
+	Admissions map[string]status.Admission
+	// Gone are the streams that have lost all their senders since the check began.
+	Gone []string
+}
+
 // Judge fails a fleet that has a fault now, that one machine's loss would take off the air, or that has no room for so many viewers.
-func Judge(view status.Fleet, viewers int, trails []status.Trail) status.Verdict {
-	j := &judge{view, status.Verdict{Passes: true, Findings: []status.Finding{}, Trails: append([]status.Trail{}, trails...)}}
+func Judge(view status.Fleet, viewers int, evidence Evidence) status.Verdict {
+	j := &judge{view, status.Verdict{Passes: true, Findings: []status.Finding{}, Trails: append([]status.Trail{}, evidence.Trails...)}}
 	for _, node := range view.Nodes {
 		j.node(node)
 	}
 	j.layout()
-	j.room(viewers)
+	j.room(viewers, evidence.Admissions)
 	for _, stream := range view.Streams("") {
 		j.stream(stream)
 	}
+	for _, stream := range evidence.Gone {
+		j.fail(stream, "it has lost all its senders during the check", "Look at its encoders.")
+	}
+	j.outages()
 	for _, feed := range view.Feeds {
 		if feed.State.Troubled() {
 			j.fail(feed.Broadcast+"/"+feed.Stream, fmt.Sprintf("its feed at the gateway %s is %s", feed.Gateway, feed.State), cmp.Or(feed.Detail, "See that the gateway runs, and reaches a front door."))
@@ -79,7 +94,7 @@ func (j *judge) node(n status.Node) {
 		return
 	}
 	if n.Setup.Voters < 3 {
-		j.fail(n.Name, "it has fewer than three voters, so one machine's loss can stop new tokens and keyframe requests", "Give every node the same three or five --voters.")
+		j.fail(n.Name, fewVoters, "Give every node the same three or five --voters.")
 	}
 	if n.Setup.Public {
 		j.warn(n.Name, "anybody may watch at its front door", "Leave out --public, unless the event is free.")
@@ -110,12 +125,21 @@ func (j *judge) layout() {
 	if len(j.ready("edge")) >= 2 && j.SurvivedDeaths == 0 {
 		j.fail(wholeFleet, "the viewers would not all fit if one edge died", "Start more edges. A zone with --zone-only needs two of its own.")
 	}
+	if len(j.ready("packager")) == 1 {
+		j.warn(wholeFleet, "it has only one ready packager, whose loss would stop HLS and recordings", "Start another node with --role packager, on another machine.")
+	}
+	if slices.ContainsFunc(j.Nodes, status.Node.OnLoopback) {
+		j.warn(wholeFleet, "it runs on one machine's loopback, and is judged as if each node had a machine", "For an event, lay it out as docs/run/fleet.md says.")
+	}
 	if len(j.Releases) > 1 {
 		j.warn(wholeFleet, "it runs several releases", "Finish the upgrade before the event (docs/run/upgrading.md).")
 	}
 	for _, loss := range j.ZoneLosses {
 		if loss.Obstacle != "" {
 			j.warn("zone "+cmp.Or(loss.Zone, "(none)"), "its loss would not be survived: "+loss.Obstacle, "Lay the zones out as docs/run/fleet.md says.")
+		}
+		if len(loss.Interrupted) > 0 && loss.Obstacle == "" {
+			j.warn("zone "+cmp.Or(loss.Zone, "(none)"), "its loss would take a stream off the air until its encoder publishes again", "Give each stream a sender in two zones.")
 		}
 		if loss.LosesMajority {
 			j.warn("zone "+cmp.Or(loss.Zone, "(none)"), "its loss would leave no majority of the voters, so nobody could be revoked", "Spread the voters over three zones.")
@@ -126,36 +150,81 @@ func (j *judge) layout() {
 	}
 }
 
-// room judges the edges that would be left without the largest. Each viewer is taken to watch the costliest stream.
-func (j *judge) room(viewers int) {
+// room judges the edges as they are, and those that would be left without the machine that admits the most.
+func (j *judge) room(viewers int, admissions map[string]status.Admission) {
 	edges := j.ready("edge")
 	if viewers == 0 || len(edges) < 2 {
 		return
 	}
-	var lowest, best int
-	for _, s := range j.Senders {
-		if len(s.Layers) > 0 {
-			lowest, best = max(lowest, s.Layers[0].Bitrate), max(best, s.Layers[len(s.Layers)-1].Bitrate)
+	var now, afterDeath, largest int
+	limits := map[signal.Limit]int{}
+	for _, edge := range edges {
+		admission, answered := admissions[edge.Name]
+		if !answered {
+			j.warn(edge.Name, "it has not said how many viewers it admits, so its room is not counted", "Upgrade it, or check again.")
+			continue
 		}
-	}
-	carried := func(bitrate int) (sum int) {
-		largest := 0
-		for _, edge := range edges {
-			room := edge.Seats
-			if edge.Room.MostBitrate > 0 && bitrate > 0 {
-				room = min(room, edge.Room.MostBitrate/bitrate)
-			}
-			sum, largest = sum+room, max(largest, room)
+		if len(j.Senders) == 0 && edge.Capacity != (status.Capacity{}) {
+			j.fail(edge.Name, "how many viewers its link carries is not known while nobody is sending", "Start the event's encoders, and check again.")
 		}
-		return sum - largest
+		now, afterDeath = now+admission.Now, afterDeath+admission.AfterDeath
+		limits[admission.Limit]++
 	}
-	const remedy = "Start more edges (docs/run/sizing.md)."
-	if room := carried(lowest); room < viewers {
-		j.fail(wholeFleet, fmt.Sprintf("without its largest edge it has room for %d of %d viewers, even on the lowest layer", room, viewers), remedy)
-	} else if room := carried(best); room < viewers {
-		j.warn(wholeFleet, fmt.Sprintf("without its largest edge it has room for only %d of %d viewers on the best layer", room, viewers), remedy+" Or admit the rest on lower layers, with --when-full lower.")
+	for _, machine := range j.Machines() {
+		admitted := 0
+		for _, name := range machine {
+			admitted += admissions[name].AfterDeath
+		}
+		largest = max(largest, admitted)
+	}
+	remedy := "Start more edges (docs/run/sizing.md)."
+	if limits[signal.Bitrate]+limits[signal.Packets] > 0 {
+		remedy += " Each viewer is taken to watch all of a broadcast's streams, on their best layers unless the edges have --when-full lower."
+	}
+	if left := afterDeath - largest; left < viewers && left <= now {
+		j.fail(wholeFleet, fmt.Sprintf("without its largest edge it has room for %d of %d viewers", left, viewers), remedy)
+	} else if now < viewers {
+		j.fail(wholeFleet, fmt.Sprintf("beside its reserve it has room for %d of %d viewers", now, viewers), remedy)
 	}
 }
+
+// outages takes each machine and each gateway away in turn. It leaves out what has failed for a simpler reason.
+func (j *judge) outages() {
+	failed := func(problem string) (subjects []string) {
+		if i := slices.IndexFunc(j.verdict.Findings, func(f status.Finding) bool { return f.Problem == problem }); i >= 0 {
+			subjects = j.verdict.Findings[i].Subjects
+		}
+		return subjects
+	}
+	gateways, told := j.GatewayOutages(), map[string]bool{}
+	for _, gateway := range slices.Sorted(maps.Keys(gateways)) {
+		for _, stream := range gateways[gateway] {
+			told[stream] = true
+			j.fail(stream, "all its senders that can carry it come from the gateway "+gateway+" or its machine", "Send it to a standby gateway on another machine too (docs/publish/rtmp-and-srt.md).")
+		}
+	}
+	for _, names := range j.Machines() {
+		outage, machine := j.Without(names), "the machine of "+strings.Join(names, " and ")
+		for _, part := range outage.Lacks {
+			if len(j.ready(part)) != 1 {
+				j.fail(wholeFleet, "the loss of "+machine+" would leave it no "+part, "Start a node with one on another machine (docs/run/fleet.md).")
+			}
+		}
+		for _, stream := range outage.Interrupted {
+			if !told[stream] && !slices.Contains(failed(noStandby), stream) {
+				j.fail(stream, "the loss of "+machine+" would leave it no sender with a picture", "Send a standby with a picture from another machine, to an origin on another machine (docs/publish/standby.md).")
+			}
+		}
+		if outage.LosesMajority && failed(fewVoters) == nil {
+			j.fail(wholeFleet, "the loss of "+machine+" would leave no majority of the voters", "Have three voters run, each on a machine of its own.")
+		}
+	}
+}
+
+const (
+	noStandby = "it has no standby at another origin"
+	fewVoters = "it has fewer than three voters, so one machine's loss can stop new tokens and keyframe requests"
+)
 
 func (j *judge) stream(stream status.Stream) {
 	name := stream.Broadcast + "/" + stream.Name
@@ -174,24 +243,11 @@ func (j *judge) stream(stream status.Stream) {
 	}
 	onAir := stream.Senders[i]
 	if !slices.ContainsFunc(stream.Senders, func(s status.Sender) bool { return s.State == signal.StandingBy && s.Origin != onAir.Origin }) {
-		j.fail(name, "it has no standby at another origin", "Publish it twice, each time with priority= and apart (docs/publish/standby.md).")
-	}
-	if gateway := j.gatewayOf(onAir); gateway != "" && !slices.ContainsFunc(stream.Senders, func(s status.Sender) bool { return j.gatewayOf(s) != gateway }) {
-		j.fail(name, "all its senders come from the gateway "+gateway, "Send it to a standby gateway on another machine too (docs/publish/rtmp-and-srt.md).")
+		j.fail(name, noStandby, "Publish it twice, each time with priority= and apart (docs/publish/standby.md).")
 	}
 	for _, standby := range Measurable(stream) {
 		j.trail(name, onAir, standby)
 	}
-}
-
-// gatewayOf returns the gateway that publishes a sender, or "" if none does. A stream's encoders differ in their priorities.
-func (j *judge) gatewayOf(s status.Sender) string {
-	for _, feed := range j.Feeds {
-		if feed.State.Runs() && feed.Broadcast == s.Broadcast && feed.Stream == s.Stream && feed.Priority == s.Rank() {
-			return feed.Gateway
-		}
-	}
-	return ""
 }
 
 // Measurable returns a stream's standbys whose trail rests on what somebody has stated. The origins themselves measure a connection of the same encoder.

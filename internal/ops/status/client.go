@@ -43,10 +43,26 @@ func (c Client) Fleet(ctx context.Context) (fleet Fleet, err error) {
 }
 
 // DrainRisks returns what draining a node would take off the air, by a view that is gathered anew.
+// While the drain would strand stock players, it waits for one of their edges, and fails if the context ends first.
 func (c Client) DrainRisks(ctx context.Context, node string) ([]string, error) {
-	var fleet Fleet
-	err := c.do(ctx, http.MethodGet, "/fleet?anew=true", &fleet)
-	return fleet.DrainRisks(node), err
+	var stranding error
+	for {
+		var fleet Fleet
+		if err := c.do(ctx, http.MethodGet, "/fleet?anew=true", &fleet); err != nil {
+			return nil, cmp.Or(stranding, err)
+		}
+		stranded := fleet.Stranded(node)
+		if stranded == 0 {
+			return fleet.DrainRisks(node), nil
+		}
+		stranding = fmt.Errorf("%d stock players know no other edge that is in service: start one of the edges that have gone again, "+
+			"wait for them to leave, or end their sessions by stopping the node", stranded)
+		select {
+		case <-ctx.Done():
+			return nil, stranding
+		case <-time.After(time.Second):
+		}
+	}
 }
 
 // Drain tells a node to empty itself, and returns its report. Telling it again does no harm.

@@ -9,10 +9,11 @@ import (
 
 // Zone is what an autoscaler needs to know of one zone's edges.
 type Zone struct {
-	Name    string  `json:"name" doc:"It is empty for the edges without a zone."`
-	Edges   int     `json:"edges" doc:"Those that are ready."`
-	Viewers int     `json:"viewers"`
-	Demand  float64 `json:"demand" doc:"What the viewers want, as a share of what those edges carry. At 1 they refuse newcomers or lower layers."`
+	Name     string  `json:"name" doc:"It is empty for the edges without a zone."`
+	Edges    int     `json:"edges" doc:"Those that are ready."`
+	Viewers  int     `json:"viewers"`
+	Demand   float64 `json:"demand" doc:"What the viewers want, as a share of what those edges carry. At 1 they refuse newcomers or lower layers."`
+	Reserved float64 `json:"reserved" doc:"How many edges' worth of room is kept by --reserve-edges."`
 }
 
 // Zones returns those that have an edge, by name. Each edge weighs as much as its seats.
@@ -30,7 +31,7 @@ func (f Fleet) Zones() []Zone {
 		}
 		s := sums[node.Zone]
 		if node.State == Ready {
-			s.Edges, s.seats = s.Edges+1, s.seats+node.Seats
+			s.Edges, s.seats, s.Reserved = s.Edges+1, s.seats+node.Seats, s.Reserved+node.Reserve
 		}
 		// An edge of release 0.7.1 gives only its viewers.
 		s.wanted += max(node.Demand*float64(node.Seats), float64(node.Viewers))

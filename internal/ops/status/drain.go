@@ -56,7 +56,33 @@ func (f Fleet) DrainRisks(name string) (risks []string) {
 		risks = append(risks, fmt.Sprintf("the other edges%s have room for %d of its %d viewers if their players show no ticket, as stock ones do not",
 			where, open, drained.Viewers))
 	}
+	if drained.Viewers <= free { // otherwise the lack of room says it all
+		risks = append(risks, drained.stockRisks()...)
+	}
+	if drained.Relayed > 0 {
+		risks = append(risks, fmt.Sprintf("its TURN relay carries %d viewers, and stock players among them lose their video when this node is stopped", drained.Relayed))
+	}
 	return slices.Concat(slices.Compact(risks), drained.lastOfItsKind(others, confined), f.recordingRisks(drained, others))
+}
+
+func (n Node) stockRisks() (risks []string) {
+	if n.Stock.Uncovered > 0 {
+		risks = append(risks, fmt.Sprintf("%d stock players have no backup that could take them, so their sessions end", n.Stock.Uncovered))
+	}
+	if n.CoveredInInterim > 0 {
+		risks = append(risks, fmt.Sprintf("%d stock players may play on only if this edge is back within 15 s", n.CoveredInInterim))
+	}
+	return risks
+}
+
+// Stranded returns how many stock players a drain of a node would end, because every other edge that they know has gone.
+// It is zero for the fleet's last edge, since whoever drains that means to end them.
+func (f Fleet) Stranded(name string) int {
+	i := slices.IndexFunc(f.Nodes, func(n Node) bool { return n.Name == name && n.State == Ready })
+	if i < 0 || !slices.ContainsFunc(f.Nodes, func(n Node) bool { return n.Name != name && n.State == Ready && n.Has("edge") }) {
+		return 0
+	}
+	return f.Nodes[i].Stock.Stranded
 }
 
 // lastOfItsKind warns of draining the last ready node of a role. An edge or origin that is not empty has graver risks.

@@ -66,6 +66,15 @@ type Node struct {
 	HTTP    string   `json:"http"`
 	State   State    `json:"state"`
 	Drained bool     `json:"drained"` // it is draining, and nobody depends on it any more
+	// Machine is the address of its links, which the nodes of one machine share. KnownAs has that machine's name, and the addresses that it announces.
+	Machine string   `json:"machine,omitempty"`
+	KnownAs []string `json:"known_as,omitempty"`
+	// Relayed counts the viewers' connections to its door's TURN relay.
+	Relayed int `json:"relayed,omitempty"`
+	// Stock is how the sessions of its edge's stock players would fare in a drain.
+	Stock Stock `json:"stock,omitzero"`
+	// Reserve is the share of its edge's room that is kept for viewers who fail over.
+	Reserve float64 `json:"reserve,omitempty"`
 	// Protocol is the versions that it speaks to other nodes, and ProtocolInUse the one that it writes now.
 	Protocol      protocol.Range   `json:"protocol"`
 	ProtocolInUse protocol.Version `json:"protocol_in_use,omitempty"`
@@ -98,6 +107,12 @@ type Node struct {
 	Setup *Setup `json:"setup,omitempty"` // nil if it is of release 0.7.1
 	// StrandedByRestart says that too few voters run for it to learn again who is revoked.
 	StrandedByRestart bool `json:"stranded_by_restart,omitempty"`
+}
+
+// Stock counts an edge's viewers whose players may never ask for another session.
+type Stock struct {
+	Uncovered int `json:"uncovered"` // no backup could take their sessions over now
+	Stranded  int `json:"stranded"`  // those of them whose players know other edges, of which none is in service
 }
 
 // Setup has those of a node's flags that a check judges.
@@ -199,8 +214,17 @@ type Sender struct {
 	RequestsPassed   uint64             `json:"requests_passed"`   // those that it passed to the sender
 	Repairs          uint64             `json:"repairs"`
 	Warnings         []string           `json:"warnings"`
-	SlowToStart      bool               `json:"slow_to_start"` // by its warnings, viewers would wait over 3 s for its keyframe
+	SlowToStart      bool               `json:"slow_to_start"`           // by its warnings, viewers would wait over 3 s for its keyframe
+	AudioBitrate     int                `json:"audio_bitrate,omitempty"` // bit/s
+	AudioPackets     int                `json:"audio_packets,omitempty"` // a second
+	// Twins is the same for the sessions of one encoder that say so. It is NoTwins for any other, and empty if the origin is of release 0.8.0.
+	Twins string `json:"twins,omitempty"`
+
+	from source // Sum finds it
 }
+
+// NoTwins is the Twins of a sender that names none.
+const NoTwins = "none"
 
 // Rank returns the sender's priority, which is 0 if it gave none.
 func (s Sender) Rank() int { return *cmp.Or(s.Priority, new(0)) }
@@ -209,7 +233,8 @@ func (s Sender) Rank() int { return *cmp.Or(s.Priority, new(0)) }
 type Layer struct {
 	Width   int `json:"width"`
 	Height  int `json:"height"`
-	Bitrate int `json:"bitrate"` // bit/s
+	Bitrate int `json:"bitrate"`           // bit/s
+	Packets int `json:"packets,omitempty"` // a second
 	// KeyframeBytes is the size of its latest keyframe. It is zero if the origin is of a release that does not say.
 	KeyframeBytes int `json:"keyframe_bytes"`
 	// Codec is set if the sender has layers in several.

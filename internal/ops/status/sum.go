@@ -16,7 +16,9 @@ func Sum(now time.Time, self string, nodes []Node) Fleet {
 	})
 	fleet := Fleet{Time: now, Self: self, Nodes: nodes, Senders: []Sender{}, SurvivedDeaths: survivedDeaths(nodes)}
 	fleet.Releases, fleet.ProtocolsInUse = releasesOf(nodes), protocolsInUse(nodes)
-	fleet.ZoneLosses, fleet.Feeds = zoneLosses(nodes), takeFeeds(nodes)
+	fleet.Feeds = takeFeeds(nodes)
+	placeSenders(nodes, fleet.Feeds)
+	fleet.ZoneLosses = zoneLosses(nodes)
 	warnOfSharedOrigins(nodes)
 	fleet.Totals.Refusals = map[signal.Reason]uint64{}
 	for _, node := range nodes {
@@ -118,5 +120,5 @@ func (a *Audience) add(b Audience) {
 
 // Empty reports whether nobody depends on the node any more.
 func (n Node) Empty() bool {
-	return n.Viewers == 0 && n.Children == 0 && len(n.Senders) == 0 && n.Spooled == 0
+	return n.Viewers == 0 && n.Children == 0 && len(n.Senders) == 0 && n.Spooled == 0 && n.Relayed == 0
 }

@@ -21,7 +21,7 @@ type ZoneLoss struct {
 	LosesMajority bool `json:"loses_majority,omitempty"`
 	// HighestLayer is the highest, from 0, that the other edges' links would then carry for everyone. It is nil if no known limit would lower a layer.
 	HighestLayer *int `json:"highest_layer,omitempty"`
-	// Interrupted are the streams that have all their senders there. They go on once a sender has published again.
+	// Interrupted are the streams that no sender elsewhere could take over. They go on once a sender has published again.
 	Interrupted []string `json:"interrupted,omitempty"`
 }
 
@@ -45,7 +45,8 @@ func zoneLosses(nodes []Node) (losses []ZoneLoss) {
 
 func lossOf(zone string, nodes []Node, zones int) ZoneLoss {
 	others := slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Zone == zone || n.State != Ready })
-	loss, room := ZoneLoss{Zone: zone}, 0
+	outage := outageOf(nodes, func(n Node) bool { return n.Zone == zone }, noSender)
+	loss, room := ZoneLoss{Zone: zone, Interrupted: outage.Interrupted, LosesMajority: outage.LosesMajority}, 0
 	var lost Node
 	for _, n := range nodes {
 		if n.Zone != zone {
@@ -53,19 +54,13 @@ func lossOf(zone string, nodes []Node, zones int) ZoneLoss {
 		}
 		lost.Viewers, loss.Covered, lost.ZoneOnly = lost.Viewers+n.Viewers, loss.Covered+min(n.CoveredAbroad, n.Viewers), lost.ZoneOnly || n.ZoneOnly
 		lost.Room.LowestBitrate, lost.Room.LowestPackets = lost.Room.LowestBitrate+n.Room.LowestBitrate, lost.Room.LowestPackets+n.Room.LowestPackets
-		for _, s := range n.Senders {
-			if s.State == signal.OnAir && len(s.standbysAt(others)) == 0 {
-				loss.Interrupted = append(loss.Interrupted, s.Broadcast+"/"+s.Stream)
-			}
-		}
 	}
-	slices.Sort(loss.Interrupted)
 	for _, n := range others {
 		room += n.roomFor(lost, true)
 	}
 	switch loss.Viewers = lost.Viewers; {
-	case !slices.ContainsFunc(others, func(n Node) bool { return slices.Contains(n.Roles, "origin") }):
-		loss.Obstacle = "it has every origin"
+	case len(outage.Lacks) > 0:
+		loss.Obstacle = "it has every " + outage.Lacks[0]
 	case lost.Viewers == 0:
 	case lost.ZoneOnly:
 		loss.Obstacle = "it has --zone-only"
@@ -76,25 +71,7 @@ func lossOf(zone string, nodes []Node, zones int) ZoneLoss {
 	default:
 		loss.HighestLayer = highestLayer(nodes, others)
 	}
-	left, all := votersOutside(zone, nodes)
-	loss.LosesMajority = all > 0 && left <= all/2
 	return loss
-}
-
-// votersOutside returns how many voters run outside a zone, and how many there are. It goes by the node that has met the most, and gives zeros if none names any.
-func votersOutside(zone string, nodes []Node) (left, all int) {
-	var names []string
-	for _, n := range nodes {
-		if n.Setup != nil && len(n.Setup.VoterNames) > len(names) {
-			names, all = n.Setup.VoterNames, n.Setup.Voters
-		}
-	}
-	for _, n := range nodes {
-		if n.Zone != zone && n.State != Unreachable && n.State != Stopped && slices.Contains(names, n.Name) {
-			left++
-		}
-	}
-	return left, all
 }
 
 // highestLayer estimates the highest layer on which some edges' links carry the viewers of all nodes. It returns nil if they carry all that is wanted.

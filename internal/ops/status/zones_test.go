@@ -21,6 +21,8 @@ func TestStatusSaysWhatTheLossOfAZoneWouldDo(t *testing.T) {
 		"; 5 of its 50 viewers must reconnect":                             func(n []Node) []Node { n[0].CoveredAbroad = 45; return n },
 		"; the senders of cup/game must publish again":                     func(n []Node) []Node { n[1].Senders = nil; return n },
 		"not survived: it has every origin":                                func(n []Node) []Node { n[1].Roles = []string{"edge"}; return n },
+		"not survived: it has every edge":                                  func(n []Node) []Node { n[0].Viewers, n[1].Roles = 0, []string{"origin"}; return n },
+		"not survived: it has every front door":                            func(n []Node) []Node { n[0].Viewers, n[0].HTTP = 0, "https://door.example"; return n },
 		"not survived: it has --zone-only":                                 func(n []Node) []Node { n[0].ZoneOnly = true; return n },
 		"so its viewers must reconnect":                                    func(n []Node) []Node { return n[:2] },
 	} {

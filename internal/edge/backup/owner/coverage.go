@@ -14,13 +14,14 @@ import (
 type prospect struct {
 	heirs   backupPair // that could take it over, if they have room
 	abroad  bool       // one of them could do so after the loss of the edge's whole zone
+	stock   bool       // its client may not ask again
 	interim bool       // its client might select none of them, and cannot be asked to open a new session
 }
 
 // prospect returns the session's. An heir has its keys, a feed, a path to its viewer and a panel that it could win.
 func (owned *session) prospect() (p prospect) {
 	l := owned.lineup.Load()
-	p.interim = l.Stock
+	p.stock, p.interim = l.Stock, l.Stock
 	for r := range lease.MaxBackups {
 		if b := owned.leased[r].Load(); b != nil && b.pact.winnable.Load() && l.takes(b.place) {
 			p.heirs[r], p.interim = l.peers[b.place], p.interim && !l.mayStayAt(b.place)
@@ -28,6 +29,10 @@ func (owned *session) prospect() (p prospect) {
 		}
 	}
 	return p
+}
+
+func (l *lineup) stranded() bool {
+	return l.Stock && len(l.peers) > 1 && !slices.ContainsFunc(l.peers, func(p *backupPeer) bool { return p != nil && p.view.Load().usable && p.view.Load().serving })
 }
 
 // choices returns how many heirs there are.
@@ -45,6 +50,8 @@ type Coverage struct {
 	Covered          int // a backup could take them over now, and keep them
 	CoveredInInterim int // others, which a backup could serve until an edge that their clients have selected is back
 	CoveredAbroad    int // a backup in another zone could win them after the loss of this one. It may lack room for them all
+	CoveredStock     int // those of the first two whose clients may not ask again
+	Stranded         int // their clients may not ask again, and none of their other edges is in service
 }
 
 // Coverage shares the backups' room out among the sessions, and counts them. It takes the lock itself.
@@ -56,7 +63,9 @@ func (o *Owner) Coverage() (c Coverage) {
 
 	counts, taken := map[prospect]int{}, map[*backupPeer]int{}
 	for _, owned := range sessions {
-		counts[owned.prospect()]++
+		if counts[owned.prospect()]++; owned.lineup.Load().stranded() {
+			c.Stranded++
+		}
 	}
 	for _, p := range slices.SortedFunc(maps.Keys(counts), func(a, b prospect) int { return cmp.Compare(a.choices(), b.choices()) }) {
 		seated := 0
@@ -70,6 +79,9 @@ func (o *Owner) Coverage() (c Coverage) {
 			c.CoveredInInterim += seated
 		} else {
 			c.Covered += seated
+		}
+		if p.stock {
+			c.CoveredStock += seated
 		}
 		if p.abroad {
 			c.CoveredAbroad += counts[p]
