@@ -103,6 +103,7 @@ func (v *viewer) Observe(now mono.Time) audience.Observation {
 	if seen.Connected = health.PlannedAt != 0; v.seating.confirmed.Load() && !countedTwice {
 		seen.ServedAt = health.PlannedAt
 	}
+	seen.Passing, seen.Moved = v.seating.confirmed.Load() && countedTwice, v.sender.Arrival().Moved
 	return seen
 }
 

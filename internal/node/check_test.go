@@ -13,6 +13,7 @@ import (
 	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/token"
+	"spillway.example/spillway/internal/ops/audience"
 	"spillway.example/spillway/internal/ops/status"
 	"spillway.example/spillway/internal/sim/virtual"
 	"spillway.example/spillway/lab/link"
@@ -69,14 +70,9 @@ func TestACheckCountsTheViewersThatTheEdgesThenAdmit(t *testing.T) {
 						break
 					}
 					c.Cleanup(viewer.Close)
-					go func() {
-						for err == nil {
-							_, err = viewer.Next(c.Context())
-						}
-					}()
+					c.keepWatching(viewer)
 					time.Sleep(time.Second + 10*time.Second*time.Duration(len(test.layers)-1)) // one that has settled keeps its layer
 				}
-				t.Log(promised, admitted)
 				if admitted < promised || admitted > promised*3/2 {
 					t.Errorf("the check passes %d viewers, and %d get in", promised, admitted)
 				}
@@ -124,7 +120,6 @@ func TestTheLossOfANodeDoesWhatTheViewSaid(t *testing.T) {
 					}
 					return err == nil
 				})
-				t.Log(plays, outage)
 				if plays != (len(outage.Lacks)+len(outage.Interrupted) == 0) {
 					t.Errorf("the view said %+v of %s, and a newcomer plays: %v", outage, lost.plan.Name, plays)
 				}
@@ -228,4 +223,40 @@ func TestADrainingDoorMovesTheRelayedViewersWhoCanMove(t *testing.T) {
 		}
 		c.play(ours, time.Second)
 	})
+}
+
+func TestTheCountOfViewersHoldsWhileTheyChangeEdges(t *testing.T) {
+	t.Parallel()
+	virtual.Test(t, func(t *testing.T) {
+		const viewers = 9
+		c := newCluster(t)
+		origin := c.add("origin", "origin")
+		edges := []*Node{c.add("a", "edge"), c.add("b", "edge"), c.add("c", "edge"), c.add("d", "edge")}
+		c.publish(origin, "game", 0)
+		for range viewers {
+			c.keepWatching(c.watch(origin, "/whep/cup/game"))
+		}
+		time.Sleep(5 * time.Second)
+		for i, edge := range edges[:3] {
+			if i == 1 {
+				go edge.Close()
+			} else {
+				edge.Drain()
+			}
+			for until := time.Now().Add(8300 * time.Millisecond); time.Now().Before(until); time.Sleep(200 * time.Millisecond) {
+				if got := origin.collector.Own(audience.Query{}).Broadcasts[0].Gauges.Viewers; got != viewers {
+					t.Fatalf("as %s goes, the fleet counts %d viewers", edge.plan.Name, got)
+				}
+			}
+		}
+	})
+}
+
+// keepWatching reads a viewer's frames until it ends.
+func (c *cluster) keepWatching(viewer *client.Viewer) {
+	go func() {
+		for err := error(nil); err == nil; {
+			_, err = viewer.Next(c.Context())
+		}
+	}()
 }

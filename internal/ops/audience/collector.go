@@ -19,6 +19,7 @@ const (
 type Collector struct {
 	mu       sync.Mutex
 	tallies  map[string]*tally
+	readings map[string]reading // by node
 	answered int
 	roundAt  time.Time
 }
@@ -27,6 +28,7 @@ type Collector struct {
 type tally struct {
 	Record
 	gauges Gauges
+	shown  Gauges // the same, without what may only come of viewers changing edges
 }
 
 func (c *Collector) tally(broadcast string, since int64) *tally {
@@ -39,7 +41,7 @@ func (c *Collector) tally(broadcast string, since int64) *tally {
 	return c.tallies[broadcast]
 }
 
-// Count takes one round: the counts of every node that answered, by the name that it was given. A silent node has no viewers, and keeps its totals.
+// Count takes one round: the counts of every node that answered, by the name that it was given. A silent node keeps its totals, and its viewers only for silentHold.
 func (c *Collector) Count(now time.Time, round map[string][]Counts) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -59,7 +61,9 @@ func (c *Collector) Count(now time.Time, round map[string][]Counts) {
 			present[t] = gauges
 		}
 	}
+	leeways := c.leeways(now, round)
 	for _, t := range c.tallies {
+		t.shown = t.steady(present[t], leeways[t.Broadcast])
 		// A viewer who changes edge during a round can be counted at both. So an audience must last for two rounds to be a peak.
 		if lasting := int32(min(t.gauges.Viewers, present[t].Viewers)); lasting > t.Peak.Viewers {
 			t.Peak = Point{At: at, Viewers: lasting}
@@ -89,7 +93,7 @@ func (c *Collector) forget(now time.Time) {
 // ranked returns the largest audience first, and the broadcasts that have only had refusals last.
 func (c *Collector) ranked() []*tally {
 	return slices.SortedFunc(maps.Values(c.tallies), func(a, b *tally) int {
-		return cmp.Or(cmp.Compare(b.gauges.Viewers, a.gauges.Viewers), cmp.Compare(min(b.Peak.Viewers, 1), min(a.Peak.Viewers, 1)),
+		return cmp.Or(cmp.Compare(b.shown.Viewers, a.shown.Viewers), cmp.Compare(min(b.Peak.Viewers, 1), min(a.Peak.Viewers, 1)),
 			cmp.Compare(b.UsedAt, a.UsedAt), cmp.Compare(a.Broadcast, b.Broadcast))
 	})
 }
@@ -162,7 +166,7 @@ func (c *Collector) Summarize(query Query) Summary {
 		if query.Broadcast != "" && query.Broadcast != t.Broadcast {
 			continue
 		}
-		figures := Figures{Broadcast: t.Broadcast, Since: t.Since, Peak: t.Peak, Gauges: t.gauges}
+		figures := Figures{Broadcast: t.Broadcast, Since: t.Since, Peak: t.Peak, Gauges: t.shown}
 		for _, share := range t.Nodes {
 			figures.Totals.add(share.sum())
 		}

@@ -128,6 +128,10 @@ type Counts struct {
 	Totals Totals
 	// Inherited are readings of other edges' counts, which young sessions have brought with them.
 	Inherited []Ordinal
+	// Passing are the viewers whom Gauges leave out because they may be at another edge by now, which may not count them yet.
+	Passing int
+	// Moves are those of Totals.Sessions that were opened by viewers who were watching already.
+	Moves int64
 }
 
 func largestFirst(a, b Counts) int {

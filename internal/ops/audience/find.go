@@ -65,13 +65,14 @@ type Found struct {
 // departure is a visit that a migration has lately ended, or that has ended soon after one began it.
 type departure struct {
 	*Visit
-	at mono.Time
+	at       mono.Time
+	migrated bool
 }
 
 // noteDeparture is for a visit that has been seen to end.
 func (r *Register) noteDeparture(now mono.Time, visit *Visit, end End) {
 	if end == Migrated || visit.arrival != "" && time.Since(visit.arrivedAt) < listedAfterMigration {
-		r.departures = append(r.departures, departure{visit, now})
+		r.departures = append(r.departures, departure{visit, now, end == Migrated})
 	}
 }
 

@@ -99,7 +99,7 @@ func (r *Register) observe(now mono.Time) {
 	}
 	r.entriesMu.Lock()
 	for _, counts := range r.entries {
-		counts.Gauges = Gauges{}
+		counts.Gauges, counts.Passing = Gauges{}, 0
 		for _, group := range counts.groups {
 			group.Viewers, group.Frozen, group.OnBest = 0, 0, 0
 		}
@@ -118,7 +118,10 @@ func (r *Register) observe(now mono.Time) {
 				visit.begin()
 			}
 			visit.counts.usedAt = now
-			visit.count(now, seen, seen.Final == nil && seen.ServedAt > max(r.resumedAt, now.Add(-servedLife)), span)
+			watching := seen.Final == nil && seen.ServedAt > max(r.resumedAt, now.Add(-servedLife))
+			if visit.count(now, seen, watching, span); seen.Final == nil && !seen.Idle && !watching && (seen.Passing || now.Sub(r.resumedAt) < servedLife) {
+				visit.counts.Passing++
+			}
 		}
 		if seen.Final != nil {
 			r.end(visit, *seen.Final)
@@ -129,6 +132,11 @@ func (r *Register) observe(now mono.Time) {
 		}
 		return seen.Final != nil
 	})
+	for _, d := range r.departures {
+		if d.migrated && d.counts != nil && now.Sub(d.at) < servedLife {
+			d.counts.Passing++
+		}
+	}
 }
 
 // entry returns a broadcast's, or that of Other if the broadcast has none and there are too many.
@@ -173,7 +181,7 @@ func (r *Register) Counts(now mono.Time) []Counts {
 		counts := kept.Counts
 		counts.Inherited = inherited[broadcast]
 		if counts.Totals.Refusals = maps.Clone(counts.Totals.Refusals); paused {
-			counts.Gauges = Gauges{}
+			counts.Gauges, counts.Passing = Gauges{}, counts.Passing+counts.Gauges.Viewers
 		} else if now.Sub(kept.usedAt) > RestAfter {
 			r.resting[broadcast] = kept
 			delete(r.entries, broadcast)

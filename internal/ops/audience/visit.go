@@ -22,6 +22,8 @@ type Viewer interface {
 type Observation struct {
 	Connected   bool
 	ServedAt    mono.Time     // when the edge last looked after it; zero if it does not count as this edge's viewer now
+	Passing     bool          // it does not, because it may have a session at another edge too
+	Moved       bool          // it was watching already when it opened the session
 	FrozenSince mono.Time     // zero unless its main picture is frozen
 	Layer       int           // of its main picture, or -1
 	OnBest      bool          // that is its sender's highest
@@ -136,7 +138,9 @@ func (v *Visit) count(now mono.Time, seen Observation, watching bool, span time.
 	history, gauges, totals := &v.history, &v.counts.Gauges, &v.counts.Totals
 	if !v.counted {
 		v.counted = true
-		totals.Sessions++
+		if totals.Sessions++; seen.Moved {
+			v.counts.Moves++
+		}
 	}
 	if seen.FirstFrame > 0 && history.FirstFrame == 0 && history.Migrations == 0 {
 		history.FirstFrame = max(seen.FirstFrame.Milliseconds(), 1)
