@@ -260,3 +260,23 @@ func (c *cluster) keepWatching(viewer *client.Viewer) {
 		}
 	}()
 }
+
+// See journal/bugs/counts-stray-in-a-fault.md.
+func TestTheViewersOfAKilledSenderSoonStopCounting(t *testing.T) {
+	t.Parallel()
+	const reason = "the viewer still counts"
+	if testkit.ExpectFailure(t, reason) {
+		return
+	}
+	virtual.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.add("solo", "origin,edge")
+		sender := c.publish(n, "game", 0)
+		c.keepWatching(c.watch(n, "/whep/cup/game"))
+		time.Sleep(3 * time.Second)
+		sender.Restart(time.Minute, false)
+		if time.Sleep(8 * time.Second); n.collector.Own(audience.Query{}).Broadcasts[0].Gauges.Viewers > 0 {
+			t.Error(reason)
+		}
+	})
+}

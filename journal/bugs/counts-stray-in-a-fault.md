@@ -1,6 +1,8 @@
 # A broadcast's count of viewers strays during a fault
 
-State: open
+Ids: K12
+
+State: partly fixed
 
 Found by: a model tester, on real processes
 
@@ -10,6 +12,11 @@ Found by: a model tester, on real processes
 
 **What is fixed.** `/broadcasts` now also names the edges that were silent in the count's own round, and those that lost all their viewers in it, since an edge that has just stood still counts none. Each is named for one more round, without which 9 of 200 seeds counted 8 to 13. So two rounds are flagged after an edge's last viewer has left. The schedule `live-answers` checks it.
 
-**What is left.** The count itself still strays, and is not flagged while an edge hands over only some of its viewers. `/broadcasts/{broadcast}` has no `unreached`. Two fixes were considered and not built. To keep the last count whenever a round is unexplained would make it lag in every surge. To flag every round with a migration would flag a large fleet always.
+The count itself now holds too. Each round has bounds: it may lack the viewers that edges say are passing to another, and for 5 s those of a silent node, and it can have grown only by the newcomers' sessions.
+The collector gives the count within them that is nearest to its last. So a surge shows at once, which keeping the last count would not have done. I first took every new session for growth, and a failover then counted 11 of 9, since our clients open one beside the session that has migrated.
 
-**Test.** `TestTheCountOfViewersHoldsThroughAFault` in `internal/ops/audience` has both causes, and is expected to fail. The third finding has none.
+**Cost.** A dead edge's viewers count for 5 s even if they never return, and a rise without newcomers shows a round late. An edge of 0.8.0 says nothing of passing viewers, so its drain can still lower the count for a round.
+
+**What is left.** A killed sender's viewers count until its session times out, since an edge cannot tell it from one that has paused. No fix was tried.
+
+**Tests.** `TestTheCountOfViewersHoldsThroughAFault` and `TestTheCountFollowsARealChange` in `internal/ops/audience`, and `TestTheCountOfViewersHoldsWhileTheyChangeEdges` in `internal/node`. `TestTheViewersOfAKilledSenderSoonStopCounting` there is expected to fail.
