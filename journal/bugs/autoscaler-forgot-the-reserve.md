@@ -12,6 +12,6 @@ Found by: a model tester (a rehearsal)
 
 **Fix.** The demand uses the seats that admission gives beside the reserve. Edges export their share, whose sum the figure leaves out of what shrinks. `/zones` has it as `reserved`.
 
-**Cost.** A zone may keep one edge more than it needs if higher layers, and not the reserve, are its limit.
+**Cost.** A zone may keep one edge more than it needs if higher layers, and not the reserve, are its limit. In the tester's script it asked for three edges, which then had a demand of 60%. It also asked for four at some moment of that scaling in, which was not traced.
 
 **Test.** "a zone that shrinks keeps a whole edge as its reserve" in `deploy/alerts_test.yml`.
