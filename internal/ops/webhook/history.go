@@ -44,6 +44,15 @@ func (h *History) size() int { return 1 + h.waiting() + len(h.Past) + len(h.Sett
 
 func (h *History) waiting() int { return len(h.Pending) + len(h.Notices) }
 
+func (h *History) feedNotices() (count int) {
+	for _, notice := range h.Notices {
+		if notice.Recording == nil {
+			count++
+		}
+	}
+	return count
+}
+
 // queue returns the pending events of both lists.
 func (h *History) queue() []Event { return slices.Concat(h.Pending, h.Notices) }
 

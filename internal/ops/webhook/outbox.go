@@ -12,7 +12,7 @@ import (
 const (
 	// After a failure an event waits firstRetry, and then twice as long each time, up to longestRetry.
 	firstRetry, longestRetry = time.Second, time.Minute
-	// An event is given up after giveUpAfter, or when its stream has maxPending later ones in its list.
+	// An event is given up after giveUpAfter, or when its stream has maxPending later ones in its list. Those of recordings wait until maxOverdue do in all.
 	giveUpAfter = 24 * time.Hour
 	maxPending  = 32
 	// While the receiver is away, events outlast giveUpAfter, up to maxOverdue in all.
@@ -43,7 +43,14 @@ func (t *tracker) change(now time.Time, s *stream, edit func()) {
 		s.settle(s.Pending[0])
 	}
 	for ; len(s.Notices) > maxPending; t.dropped++ {
-		s.settle(s.Notices[0])
+		// A recording's event is its only one, and no later event has its news.
+		oldest := slices.IndexFunc(s.Notices, func(e Event) bool { return e.Recording == nil })
+		if t.pending() > maxOverdue {
+			oldest = max(oldest, 0)
+		} else if oldest < 0 || s.feedNotices() <= maxPending {
+			break
+		}
+		s.settle(s.Notices[oldest])
 	}
 	if s.sameEvents(&before) {
 		return

@@ -93,9 +93,10 @@ func HasStopped(ctx context.Context, p peers.Peers, stream media.StreamID) bool 
 	return slices.Contains(answers, true)
 }
 
+// hasStopped says no at an origin that has just started or woken, since the stream may have begun again meanwhile.
 func (s *Service) hasStopped(_ context.Context, id media.StreamID) (bool, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	known := s.tracker.streams[id]
-	return known != nil && known.Latest.Reason == Stopped && !s.stats.Outvoted, nil
+	return known != nil && known.Latest.Reason == Stopped && time.Since(s.informedAt) <= pauseThreshold, nil
 }

@@ -72,6 +72,7 @@ type Service struct {
 	deposited   map[string]uint64 // the version that each node of the panel has been left
 	rank        int
 	stored      uint64    // the version up to which events may be sent; zero on the side of a split that sends none
+	informedAt  time.Time // when a round last found that it lacks no other origin's events; zero if the latest did not
 	roundAt     time.Time // when a round last finished a step
 	ranAt       time.Time // when the process was last seen to run
 	paused      bool      // it has stood still since the last step
@@ -188,12 +189,17 @@ func (s *Service) round(ctx context.Context) {
 	}
 	stored, sharedWith := s.store(ctx)
 	maySend := s.maySend(ctx, knowsFleet && sharedWith == fellows, silent)
-	s.step(ctx, func(time.Time) {
-		if s.rank, s.stored, s.stats.Outvoted = rank, stored, !maySend; !maySend {
-			s.stored = 0
-		}
+	s.step(ctx, func(now time.Time) {
+		s.noteStanding(now, rank, stored, maySend)
 		s.startDue(ctx)
 	})
+}
+
+// noteStanding takes the outcome of a whole round, with mu held.
+func (s *Service) noteStanding(now time.Time, rank int, stored uint64, maySend bool) {
+	if s.rank, s.stored, s.stats.Outvoted, s.informedAt = rank, stored, !maySend, now; !maySend {
+		s.stored, s.informedAt = 0, time.Time{}
+	}
 }
 
 // maySend reports whether no origin can be sending events that this one does not know of, or without knowing of this one's.
