@@ -5,6 +5,7 @@ package upgrade
 import (
 	"context"
 	"errors"
+	"syscall"
 	"testing"
 	"time"
 
@@ -48,6 +49,45 @@ func TestScreensAreCountedAcrossReleases(t *testing.T) {
 		}
 		last = viewer
 	}
+}
+
+func TestALimitOfLayersHoldsThroughAMigrationBetweenReleases(t *testing.T) {
+	t.Parallel()
+	for _, previous := range []string{"edge-1", "edge-2"} {
+		t.Run(previous, func(t *testing.T) { migrateALimitedViewer(t, previous) })
+	}
+}
+
+// migrateALimitedViewer tells the layers by their frames, which are a twentieth as large in the low one.
+func migrateALimitedViewer(t *testing.T, previous string) {
+	fleet := testkit.Must(launch.Plan(launch.Config{Binary: is, Origins: 1, Edges: 2, StateDir: t.TempDir()}))
+	defer fleet.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	door := fleet.Node("origin-1").HTTP
+	fleet.Node(previous).Argv[0] = was
+	testkit.Must(0, fleet.Start(ctx))
+	sender := testkit.Must(senders.Start(ctx, senders.Options{Doors: []string{door}, Broadcast: "cup", Token: fleet.PublishToken, Wait: true},
+		senders.Config{Stream: "game", FrameRate: 15, Layers: []senders.Layer{{Rate: 60 * link.Kbit}, {Rate: 1200 * link.Kbit}}, Keyframes: senders.Keyframes{Every: time.Second}}))
+	defer sender.Close()
+	limited := testkit.Must(token.SignWithin(testkit.Must(secret.Load(fleet.SecretFile)), "", token.Scope{Action: token.Watch, Broadcast: "cup"}, token.Limits{MaxLayer: new(0.0)}, time.Now().Add(time.Hour)))
+	time.Sleep(2 * time.Second) // for the edges to get both layers, and to hear of each other
+	viewer := testkit.Must(client.Watch(ctx, door+"/whep/cup/game?edge=edge-1", client.WatchOptions{Token: limited, Wait: true}))
+	defer viewer.Close()
+	const largestLowFrame = 3000 // between keyframes
+	watchAt := func(edge string) {
+		for frames := 0; frames < 75; {
+			if frame := testkit.Must(viewer.Next(ctx)); !frame.Key && len(frame.Data) > largestLowFrame {
+				t.Fatalf("%s sends a frame of %d bytes", viewer.Stats().Edge, len(frame.Data))
+			} else if viewer.Stats().Edge == edge {
+				frames++
+			}
+		}
+	}
+	watchAt("edge-1")
+	testkit.Must(0, fleet.Node("edge-1").Signal(syscall.SIGTERM))
+	watchAt("edge-2")
+	t.Log("sessions:", viewer.Stats().Sessions)
 }
 
 func TestAPreviousDoorKeepsTheLimitsOfASitesPlainWatchToken(t *testing.T) {
