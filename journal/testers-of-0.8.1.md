@@ -20,9 +20,7 @@ The fixes of the API's `unreached` had no tester, and nor had the last commits o
 - One run each of `link` and `link-unstated` failed beside other work, and the second broke P1 for six witnesses. Both passed when they were run again. Neither failure was traced.
 - GStreamer asks for all 8,500 numbers that a takeover skips. One viewer then showed damage, once.
 - The Go client never asks for a lost first packet at a change of codec, by reading.
-- The stamp in a recording's `.lock` is never synced, so an early power cut may hide a hole. Some holes stay listed after a whole recording is copied in. A restore with `cp -r` extends retention.
-- About half a second can be missing where one overlapping take gives way to another, with a shorter hole or none.
-- A drain may not count a hole that is only in memory, and a restarted origin may release `recording.ready` on stale state. Both are from reading.
+- A restore with `cp -r` extends retention.
 - Two fleets' containers on one volume, with their secrets in the environment, may read each other's revocations and usage. Two voters with the same roles can swap directories when both get new host names.
 - An AV1 feed that is converted from its start lost 4 of 300 pictures.
 - Very late calls together with stalls of an edge and an origin froze viewers for up to 6.9 s. 46529776 did so in one of two such episodes.
@@ -42,4 +40,3 @@ Two of those testers read every test that had been changed. No scenario changed,
 | `TestARecordingStartsAndStopsWhileItsStreamIsLive` | It judges only the replay without stills |
 | `TestNothingIsShownPastAGuessThatFallsShortOfTheDrainCursor` | Its door hangs, so no test has an offer that fails after an edge has granted it |
 | `TestAKeyframeAfterAStallRepeatsWhatTheLateFramesCarried` | Its three cases now expect the same |
-| `e2e/upgrade` | No test follows `max_layer` through a migration between releases |

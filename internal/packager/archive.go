@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/url"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -156,6 +157,9 @@ func (p *Packager) recordedIndex(ctx context.Context, request frontdoor.Playlist
 		return nil, err
 	}
 	offers, err := p.recordedOffers(request, c)
+	if err == nil && request.Layers > 0 && c.FirstCodec() != 0 && !slices.ContainsFunc(offers, func(o hls.Offer) bool { return o.Rendition.IsVideo() }) {
+		return nil, signal.Refuse(signal.UnsupportedCodec, "%v", errAboveLimit)
+	}
 	query := keep(request.Query, "token", frontdoor.MaxLayerParameter, "from", "to", stills, onlyCodec)
 	query.Set(recorder, p.config.Name)
 	query.Set(signingKey, p.keys.currentName())
@@ -166,7 +170,7 @@ func (p *Packager) recordedIndex(ctx context.Context, request frontdoor.Playlist
 }
 
 func (p *Packager) recordedOffers(request frontdoor.PlaylistRequest, c clip) ([]hls.Offer, error) {
-	key := fmt.Sprintf("%v?%s %v", request.Stream, keep(request.Query, "from", "to", onlyCodec).Encode(), request.Layers > 0)
+	key := fmt.Sprintf("%v?%s %v", request.Stream, keep(request.Query, "from", "to", onlyCodec).Encode(), request.Layers)
 	return fromDisk(p.archive, key, func() ([]hls.Offer, error) {
 		shown, err := c.shownTo(request)
 		if err != nil {
@@ -181,7 +185,7 @@ func (c clip) shownTo(request frontdoor.PlaylistRequest) (*recording.Recording, 
 	if request.Layers == 0 {
 		return c.Recording, nil
 	}
-	return c.Ranked()
+	return c.Ranked(request.Layers)
 }
 
 // rankedUpTo returns the video renditions that a request may have of what is shown to it.
@@ -198,7 +202,7 @@ func (p *Packager) recordedPlaylist(request frontdoor.PlaylistRequest, rendition
 		return nil, err
 	}
 	delta := request.Query.Has(hls.SkipParameter)
-	key := fmt.Sprintf("%v %v %v %v %v %s %s", request.Stream, rendition, request.Layers > 0, c.ended, delta, nameOfKey(p.keys.named(request.Query.Get(signingKey))), keep(request.Query, "from", "to", stills, onlyCodec).Encode())
+	key := fmt.Sprintf("%v %v %v %v %v %s %s", request.Stream, rendition, request.Layers, c.ended, delta, nameOfKey(p.keys.named(request.Query.Get(signingKey))), keep(request.Query, "from", "to", stills, onlyCodec).Encode())
 	if text := p.archive.replays.get(key, c.whole); text != nil {
 		return text, nil
 	}

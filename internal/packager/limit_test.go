@@ -10,15 +10,13 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
-	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/frontdoor"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
 )
 
 func TestALimitCountsTheLayersOfACodecThatHLSDoesNotCarry(t *testing.T) {
-	if testkit.ExpectFailure(t, "the lowest layer's token is offered the largest picture") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		a := newApplesPlayer(t, iPhone)
 		a.send(4, 360, 2*time.Second, "")
@@ -31,8 +29,15 @@ func TestALimitCountsTheLayersOfACodecThatHLSDoesNotCarry(t *testing.T) {
 		a.send(6, 360, 2*time.Second, "")
 		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/index.m3u8", nil)
 		err := a.packager.ServePlaylist(w, r, frontdoor.PlaylistRequest{Stream: applesStream, Name: "index.m3u8", Query: url.Values{}, Layers: 1})
-		if err == nil && strings.Contains(w.Body.String(), "x360") {
-			t.Error("the lowest layer's token is offered the largest picture")
+		if err == nil || signal.AsRefusal(err).Reason != signal.UnsupportedCodec {
+			t.Errorf("the lowest layer's token gets %v and %q", err, w.Body)
+		}
+		if index := a.get("index.m3u8"); !strings.Contains(index, "x360") {
+			t.Errorf("a token without a limit gets %q", index)
+		}
+		a.packager.streams[applesStream].update(func(state *hls.Stream) { state.End(mono.Now()) })
+		if recorded := a.packager.streams[applesStream].closed; len(recorded) == 0 || recorded[0].Others[media.MaxLayers] != 160*90 {
+			t.Error("the recorder is not told of the other codec's sizes")
 		}
 	})
 }

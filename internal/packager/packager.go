@@ -75,6 +75,7 @@ type Packager struct {
 	others   *otherRecorders
 	keys     keys
 
+	dropped   otherCodecs
 	absences  absences
 	held      heldWork
 	orders    atomic.Pointer[map[string][]Order]
@@ -188,6 +189,7 @@ func (*Packager) Begin(media.StreamID) {}
 // Frame implements cascade.Sink.
 func (p *Packager) Frame(_ mono.Time, id media.StreamID, frame *media.Frame) {
 	if !frame.InFirstLadder() {
+		p.dropped.note(id, frame)
 		return
 	}
 	admitted := p.room.admit(id, frame)
@@ -210,6 +212,7 @@ func (p *Packager) noteMissed(id media.StreamID) {
 
 // End implements cascade.Sink.
 func (p *Packager) End(id media.StreamID) {
+	p.dropped.forget(id)
 	p.post(func() {
 		if p.endings.note(p.tree, id); p.isUnwanted(id) {
 			p.noteMissed(id)
@@ -232,6 +235,7 @@ func (p *Packager) add(id media.StreamID, frame *media.Frame, atOrigin time.Time
 			s.keyframes[frame.Track] = frame
 		}
 		state.NoteTime(frame.Position, atOrigin)
+		state.NoteOtherSizes(p.dropped.of(id, frame))
 	})
 	if !known {
 		p.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"compress/gzip"
 	"context"
+	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -47,6 +48,8 @@ const (
 )
 
 var errNothingNew = signal.Refuse(signal.Unavailable, "the packager has had too little of the stream in the last %v", maxWait)
+
+var errAboveLimit = errors.New("the layers that " + frontdoor.MaxLayerParameter + " allows are not in the codec that HLS carries of this stream")
 
 // compressed has a handler's answers sent with gzip, as Apple asks of playlists. Its options are constants, which cannot fail.
 var compressed, _ = gzhttp.NewWrapper(gzhttp.MinSize(0), gzhttp.EnableZstd(false), gzhttp.CompressionLevel(gzip.BestSpeed))
@@ -165,6 +168,9 @@ func (p *Packager) liveIndex(ctx context.Context, request frontdoor.PlaylistRequ
 	if !s.await(ctx, func(state *hls.Stream) bool {
 		all := state.Offers()
 		offers, newest, skip, err = hls.Within(all, state.Allowed(request.Layers)), state.Newest(), state.RestartSkip(), state.Unsupported()
+		if err == nil && state.Bars(request.Layers) {
+			err = errAboveLimit
+		}
 		return len(offers) > 0 && offers[0].Rendition.IsVideo() == all[0].Rendition.IsVideo() || err != nil
 	}) {
 		return nil, errNothingNew

@@ -14,6 +14,10 @@ Found by: a model tester of new fixes, on real processes (takes-7). Release 0.8.
 
 **Cost.** Up to 30 s that are older than a deleted segment count as deleted. A recording that a rule has begun on takes about 30 more requests for each rendition, once a minute while it is replayed.
 
-**What remains.** Late segments that come to 30 s, or that begin the recording, still make an export fail until the rule has taken them. A listing of the folder would find them all, but there was no time to try that.
+**Second fix.** Late segments that began the recording still made an export fail. The search now also looks 10, 20 and 30 s in, and goes on from there if a run of 10 s has gone. That takes six more requests for each rendition of a whole recording, once a minute while it is replayed.
 
-**Tests.** `TestALateUploadThatOutlastsARuleIsPassedOver` passes. `TestALateUploadOfARecordingsStartIsPassedOver` is expected to fail.
+**A second reading** found no fault in the first two versions, beyond their stated cost: once a recording's first segment has gone, a lone missing file in the next 30 s hides what lies between.
+
+**What remains.** Late segments that come to 30 s still make an export fail until the rule has taken them. Passing over more would let a run that was deleted by mistake hide all that is before it, where the export now fails and names the file. The times at which the store got the objects could tell the two apart, which was not tried.
+
+**Tests.** `TestALateUploadThatOutlastsARuleIsPassedOver` and `TestALateUploadOfARecordingsStartIsPassedOver` pass. `TestALongLateUploadIsPassedOver` is expected to fail.

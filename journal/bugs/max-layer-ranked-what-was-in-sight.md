@@ -1,6 +1,6 @@
 # A token's `max_layer` ranked whatever layers were in sight
 
-State: partly fixed
+State: fixed
 
 Ids: tickets-2, tickets-3, tickets-4, tickets-7, tickets-8 and tickets-13 of 46529776; limits-1 to limits-3 and limits-5 to limits-10, of the first fix
 
@@ -17,7 +17,9 @@ A live playlist whose layer was no longer allowed got 403, which players take as
 
 **Cost.** A limited viewer's failover waits for its own layer's keyframe. One whose sender has offered a layer and never sent it gets one step less, and may wait 1.7 s from the edge's first picture of that stream. A client that decodes only layers above its limit is refused with `unsupported-codec`. In a replay, a limited viewer's `video0` is the lowest layer and no longer the sender's first, so an address from before the upgrade may get 403 once.
 
-**Open.** A packager keeps only one codec's layers, so it ranks those alone. If a stream has three sizes in AV1 and only the largest in H.264, `max_layer` 0 gets the largest by HLS and in replays. A live packager could note the others' sizes, but a journal would have to store them too. That was not tried, and `TestALimitCountsTheLayersOfACodecThatHLSDoesNotCarry` is expected to fail.
-An origin that told each layer's size would also end the guess about unseen layers, and the step that it costs. A live playlist still lists the last segments of the previous sender's layer in that place. A journal does not say how many layers were offered, so a take in which a layer never came is ranked without it.
+**The other codecs' sizes.** A packager keeps only one codec's layers, and ranked those alone. With three sizes in AV1 and only the largest in H.264, `max_layer` 0 got the largest by HLS and in replays. It now notes the sizes of the keyframes that it drops, and every journal of the take repeats them.
+A viewer with no allowed layer in the packaged codec gets `unsupported-codec`, as at an edge. In a replay with other takes, such a take has no video for it. Takes that 0.8.0 has recorded have no such note, and are ranked as before.
 
-**Tests.** `limit_test.go` in `internal/edge/cache` and `internal/packager/hls`, `TestARankedReplayKeepsToEachTakesOwnLadder`, and `TestALayersRankIsItsPlaceInTheWholePublication`.
+**Limits.** An origin that told each layer's size would also end the guess about unseen layers, and the step that it costs. A live playlist still lists the last segments of the previous sender's layer in that place. A journal does not say how many layers were offered, so a take in which a layer never came is ranked without it.
+
+**Tests.** `limit_test.go` in `internal/edge/cache` and `internal/packager/hls`, `TestARankedReplayKeepsToEachTakesOwnLadder`, `TestARankedReplayCountsTheLayersOfOtherCodecs`, `TestALimitCountsTheLayersOfACodecThatHLSDoesNotCarry`, and `TestALayersRankIsItsPlaceInTheWholePublication`.

@@ -86,6 +86,8 @@ type Segment struct {
 	Ahead media.Position
 	// Lead is the most by which its publication places a picture later than another sender's may have.
 	Lead media.Position
+	// Others describes its publication, as far as that was known when it closed.
+	Others OtherSizes
 
 	ordinal  int64 // of the publication, and so its discontinuity sequence number
 	number   int64 // its media sequence number

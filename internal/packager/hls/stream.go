@@ -40,6 +40,7 @@ type Stream struct {
 	lag          time.Duration        // as the latest frame states it
 	source       string               // the publication's name, as file names have it
 	layers       int                  // how many the publication has, as its latest keyframe says
+	others       OtherSizes           // of the publication
 	slot         int64                // the latest that a frame has reached
 	firstPicture media.Position       // of the publication; zero if it has had none
 	steadyFrom   media.Position       // every slot since has had a frame of the publication
@@ -57,6 +58,7 @@ func NewStream(closed func(*Segment)) *Stream {
 	s := &Stream{Lost: func(error) {}, heardAt: map[string]mono.Time{}}
 	stamp := func(segment *Segment) {
 		segment.Ahead, segment.Lead = s.Ahead(), max(s.publication.Lead, media.Ticks(s.lag))
+		segment.Others = s.others
 		closed(segment)
 	}
 	for r := range Renditions {
@@ -122,6 +124,7 @@ func (s *Stream) begin(first *media.Frame) {
 	s.finishTracks()
 	s.publication, s.source, s.unsupported = first.Publication, fmt.Sprintf("%08x", first.Publication.Name), nil
 	s.slot, s.slotBytes, s.unreadable, s.firstPicture, s.ahead = 0, 0, nil, 0, 0
+	s.others = OtherSizes{}
 	for r := range s.tracks {
 		s.tracks[r].skippedTo = 0
 	}

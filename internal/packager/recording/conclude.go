@@ -58,7 +58,7 @@ type ripe struct {
 // conclude returns a recording that has become whole, until it has been announced. Long after that, it clears the folder.
 func (r *Recorder) conclude(ctx context.Context, f *spooled, mayGoOn func(media.StreamID, time.Time) bool) (*ripe, error) {
 	quiet := time.Since(f.changedAt)
-	if quiet < hls.EndAfter && !r.spool.isLeaving() || r.isWritten(f.id) || mayGoOn(f.id, f.changedAt) {
+	if quiet < hls.EndAfter && !r.spool.isLeaving() || r.isWritten(f.id) || f.awaitsLatecomers() || mayGoOn(f.id, f.changedAt) {
 		return nil, nil
 	}
 	isOld := f.announced() && quiet > rememberFor

@@ -23,9 +23,11 @@ type take struct {
 	segments        [hls.Renditions][]stored
 	holes           []hole
 	lead            media.Position // as in journalLine
+	others          hls.OtherSizes // as in journalLine
 	overlapping     []stored       // the segments that have given way to others, and reach further than those
 	settled         media.Position // as in journalLine
 	endedAt         media.Position // how far it had come when a journal last called it ended; zero if none has
+	seenToEnd       media.Position // the same, of the journals that have segments of it
 	cutAt           media.Position // where other takes go on, in a copy that has only a part of it; zero if it has the end
 }
 
@@ -203,7 +205,9 @@ func (c *contents) readJournal(name string, text []byte, named map[string]bool) 
 func (c *contents) apply(journal string, line journalLine) {
 	j := c.journals[journal]
 	j.add(line)
-	j.take.apply(line)
+	if j.take.apply(line); j.end != 0 {
+		j.take.seenToEnd = max(j.take.seenToEnd, line.Ended)
+	}
 	c.journals[journal] = j
 }
 
@@ -221,7 +225,7 @@ func (t *take) apply(line journalLine) {
 	if line.Hole != nil {
 		t.holes = append(t.holes, *line.Hole)
 	}
-	t.lead = max(t.lead, line.Lead)
+	t.lead, t.others = max(t.lead, line.Lead), t.others.Or(line.Others)
 	t.settled, t.endedAt, t.rewound = max(t.settled, line.Settled), max(t.endedAt, line.Ended), t.rewound || line.Rewound
 }
 

@@ -48,7 +48,9 @@ func (r *Recorder) keepStamping() {
 		r.stamp()
 		select {
 		case <-ticks:
+			r.storeLosses()
 		case <-r.closed:
+			r.storeLosses()
 			r.stamp()
 			return
 		}

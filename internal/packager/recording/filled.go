@@ -27,6 +27,10 @@ func (r *Recording) unfilled(t *take, h hole) []hole {
 	case rendition == hls.AAC && h.Cause != causeVanished: // its segments have silence where ffmpeg made nothing
 		return []hole{h}
 	default:
+		// A killed packager's hole reaches to the take's end. The last frames of the renditions lie a little apart.
+		if end := lastOf(t.segments[rendition]).end; h.Cause == causeDown && t.seenToEnd >= h.End && h.Start < end && end < h.End && h.End-end <= minPause {
+			h.End = end
+		}
 		return h.without(r.stretchesIn(t.segments[rendition], h), rounding)
 	}
 }

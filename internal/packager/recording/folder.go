@@ -175,6 +175,9 @@ func (f *folder) store(segment *hls.Segment) error {
 	if err := f.noteResumption(segment); err != nil {
 		return err
 	}
+	if err := f.noteOtherSizes(segment); err != nil {
+		return err
+	}
 	r, track := segment.Rendition, &f.tracks[segment.Rendition]
 	if r != hls.AAC {
 		f.offeredTo = max(f.offeredTo, segment.End)
@@ -300,7 +303,7 @@ func (f *folder) beginJournal(t *take, timeOfDay media.Position, lines []journal
 		return err
 	}
 	c, extent := f.contents, journalExtent{take: t}
-	text := appendChecked(nil, journalLine{Take: &takeHeader{Version, t.publication, t.order, t.placed}})
+	text := appendChecked(nil, journalLine{Take: &takeHeader{Version, t.publication, t.order, t.placed}, Others: t.others})
 	for _, line := range lines {
 		text = appendChecked(text, line)
 		extent.add(line)

@@ -116,6 +116,7 @@ func (r *Recording) holesOf(t *take) (holes []hole) {
 		switch {
 		case h.End != 0:
 			measured = append(measured, h)
+		case h.Cause == causeUnconfirmed && t.seenToEnd >= last.framesEnd(): // a copy has brought the word of a packager that saw it
 		// A later line says what became of an end that was in doubt.
 		case last.framesEnd() <= h.Start+InFlight && !slices.ContainsFunc(t.holes, func(other hole) bool { return other.Start == h.Start && other.End != 0 }):
 			holes = append(holes, h)

@@ -226,7 +226,7 @@ func (t *take) holesBeside(others []stretch) (holes []hole) {
 		if h.End == 0 {
 			holes = append(holes, h)
 		} else {
-			holes = append(holes, h.without(others, InFlight)...)
+			holes = append(holes, h.without(others, minPause)...)
 		}
 	}
 	return holes

@@ -197,3 +197,18 @@ func TestRaggedTakesNeverRepeatAndLoseOnlyTheirLeads(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatAnotherTakeLeavesOfAHoleIsNamed(t *testing.T) {
+	both := func(ordinal int64, from, to float64) []*hls.Segment {
+		return packaged(trackOf(ordinal, 0, from, to), trackOf(ordinal, media.Audio, from, to))
+	}
+	for _, c := range []struct{ from, to, lacks float64 }{{10.4, 25, 10.2}, {5, 19.6, 19.8}} {
+		dir, at := t.TempDir(), hls.Time(afterNoon(c.lacks))
+		recordApart(t, dir, both(1, 0, 10), both(1, 20, 30))
+		recordApart(t, dir, both(2, c.from, c.to))
+		holes := testkit.Must(Read(dir, game)).Holes()
+		if len(holes) != 1 || holes[0].From.After(at) || holes[0].To.Before(at) || holes[0].To.Sub(holes[0].From) > InFlight.Duration() {
+			t.Errorf("with a second take from %v to %v s, the holes are %v", c.from, c.to, holes)
+		}
+	}
+}

@@ -31,6 +31,8 @@ type journalLine struct {
 	Ended media.Position `json:"ended,omitzero"`
 	// Lead is as in hls.Segment.
 	Lead media.Position `json:"lead,omitzero"`
+	// Others is as in hls.Segment. Each of a take's journals repeats it, since retention takes the first ones.
+	Others hls.OtherSizes `json:"other_sizes,omitzero"`
 	// Rewound says that the clock has gone back, so the take comes after those whose positions it shares.
 	Rewound bool `json:"rewound,omitzero"`
 }

@@ -30,7 +30,7 @@ func (r *Recorder) AwaitFinished(ctx context.Context) {
 // unwritten counts the streams whose segments or holes are held up in memory. The recorder's lock is held.
 func (r *Recorder) unwritten() (count int) {
 	for _, q := range r.queues {
-		if q.problem != nil || len(q.jobs) > 0 && time.Since(q.jobs[0].queuedAt) > slowAfter {
+		if q.problem != nil || !q.live && len(q.losses) > 0 || len(q.jobs) > 0 && time.Since(q.jobs[0].queuedAt) > slowAfter {
 			count++
 		}
 	}

@@ -117,7 +117,7 @@ func (r *Recording) findLost(ctx context.Context) (map[string]bool, error) {
 func (c *copies) lostSegments() map[string]bool { return cmp.Or(c, new(copies)).lost }
 
 // countDeleted returns how many of a rendition's first segments have gone, given how many had. A listing would take a request for each thousand
-// objects. This takes one or two if none has gone, and its steps begin small, so that a lone missing file hides none beyond raggedStart.
+// objects. This takes a few if none has gone, and its steps begin small, so that a lone missing file hides none beyond raggedStart.
 func (p place) countDeleted(ctx context.Context, segments []stored, from int) (count int, err error) {
 	isLeft := func(i int) (left bool) {
 		if err == nil {
@@ -130,6 +130,9 @@ func (p place) countDeleted(ctx context.Context, segments []stored, from int) (c
 	}
 	if from > 0 && isLeft(from-1) { // they have been restored
 		from = 0
+	}
+	if from == 0 {
+		from = pastLateStart(segments, isLeft)
 	}
 	for passed := media.Position(0); ; from++ {
 		to := from
@@ -147,6 +150,30 @@ func (p place) countDeleted(ctx context.Context, segments []stored, from int) (c
 			return count, err
 		}
 	}
+}
+
+// pastLateStart returns where the search for a rule's work begins. That is zero, unless the first segments were uploaded late, and have outlasted
+// those after them. Only a run of maxBreak that has gone within raggedStart counts as a sign of that, so a few lost files hide nothing.
+func pastLateStart(segments []stored, isLeft func(int) bool) int {
+	var lengths []media.Position // of those before each
+	for i, sum := 0, media.Position(0); i < len(segments) && sum < raggedStart+2*maxBreak; i++ {
+		lengths, sum = append(lengths, sum), sum+segments[i].framesEnd()-segments[i].start
+	}
+	for at := maxBreak; at <= raggedStart; at += maxBreak {
+		first, _ := slices.BinarySearch(lengths, at)
+		if first == len(lengths) || isLeft(first) {
+			continue
+		}
+		for first > 0 && !isLeft(first-1) {
+			first--
+		}
+		for i := first + 1; i < len(lengths) && !isLeft(i-1); i++ {
+			if lengths[i]-lengths[first] >= maxBreak {
+				return first
+			}
+		}
+	}
+	return 0
 }
 
 // has looks in the spool first, since a file leaves that only once the store has it.

@@ -227,6 +227,17 @@ func (r *Recorder) keepLoss(id media.StreamID, lost Lost, why error) {
 	q.losses = append(q.losses, l)
 }
 
+// storeLosses has the holes stored that wait for a job, since none may come.
+func (r *Recorder) storeLosses() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for id, q := range r.queues {
+		if len(q.losses) > 0 && len(q.jobs) == 0 {
+			r.enqueue(id, job{do: func(*folder) error { return nil }})
+		}
+	}
+}
+
 // causeOf leaves out the name of a file, so that one fault gives one hole.
 func causeOf(why error) string {
 	if errno, ok := errors.AsType[syscall.Errno](why); ok {

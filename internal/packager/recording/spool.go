@@ -50,13 +50,15 @@ type spool struct {
 
 // spooled is what is known of one folder.
 type spooled struct {
-	id        media.StreamID
-	path      string
-	stored    map[string]storedJournal   // by journalOf; nil until the store has been listed
-	journals  map[string]*spooledJournal // by their paths in the folder
-	sent      map[string]bool            // the media that is in the store, and still here
-	size      int64                      // of all its journals
-	changedAt time.Time                  // when that last changed
+	id         media.StreamID
+	path       string
+	stored     map[string]storedJournal   // by journalOf; nil until the store has been listed
+	journals   map[string]*spooledJournal // by their paths in the folder
+	sent       map[string]bool            // the media that is in the store, and still here
+	fileless   map[string]bool            // those of them that the spool did not have
+	latecomers map[latecomer]bool         // as of the last round, and whether each has been seen to
+	size       int64                      // of all its journals
+	changedAt  time.Time                  // when that last changed
 
 	ripe       *ripe     // nil until it has been whole
 	reviewedAt time.Time // when the store was last seen to have all of that
@@ -88,7 +90,7 @@ func (r *Recorder) copyAll(ctx context.Context, mayGoOn func(media.StreamID, tim
 			_, _ = os.RemoveAll(path), os.Remove(filepath.Dir(path)) // the broadcast may have other streams, and the next round tries again
 			continue
 		}
-		f := cmp.Or(s.folders[id], &spooled{id: id, path: folderOf(r.dir.path, id), journals: map[string]*spooledJournal{}, sent: map[string]bool{}})
+		f := cmp.Or(s.folders[id], &spooled{id: id, path: folderOf(r.dir.path, id), journals: map[string]*spooledJournal{}, sent: map[string]bool{}, fileless: map[string]bool{}})
 		folders[id] = f
 		group.Go(func() error {
 			left, err := r.copyFolder(ctx, f)
@@ -96,7 +98,7 @@ func (r *Recorder) copyAll(ctx context.Context, mayGoOn func(media.StreamID, tim
 			if err == nil {
 				whole, err = r.conclude(ctx, f, mayGoOn)
 			}
-			owed := (err != nil || !r.isWritten(id)) && !f.announced()
+			owed := (err != nil || !r.isWritten(id)) && (!f.announced() || f.awaitsLatecomers())
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			if owed {

@@ -28,12 +28,13 @@ var errStoreDown = errors.New("the store is down")
 
 // memoryStore fails some requests, before or after they have had their effect. It requires that a journal never shrinks, and names only what it has.
 type memoryStore struct {
-	t       *testing.T
-	mu      sync.Mutex
-	objects map[string][]byte
-	random  *rand.Rand
-	failing float64           // the share of requests
-	everPut map[string][]byte // set by a test that deletes objects. A journal may then name those too
+	t         *testing.T
+	mu        sync.Mutex
+	objects   map[string][]byte
+	random    *rand.Rand
+	failing   float64           // the share of requests
+	everPut   map[string][]byte // set by a test that deletes objects. A journal may then name those too
+	namesLost bool              // set by a test whose spool lacks files. A journal may then name those
 }
 
 func newMemoryStore(t *testing.T, seed uint64) *memoryStore {
@@ -100,7 +101,7 @@ func (m *memoryStore) Put(ctx context.Context, name string, data []byte) error {
 				m.t.Errorf("%s has lost lines", name)
 			}
 			for _, line := range testkit.Must(parseJournal(data)) {
-				if folder := path.Dir(path.Dir(name)) + "/"; line.Segment != nil && (len(given[folder+line.Segment.Name]) != line.Segment.Bytes || given[folder+line.Segment.Init] == nil) {
+				if folder := path.Dir(path.Dir(name)) + "/"; line.Segment != nil && !m.namesLost && (len(given[folder+line.Segment.Name]) != line.Segment.Bytes || given[folder+line.Segment.Init] == nil) {
 					m.t.Errorf("%s names %s, which the store lacks", name, line.Segment.Name)
 				}
 			}

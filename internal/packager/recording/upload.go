@@ -86,6 +86,9 @@ func (r *Recorder) copyFolder(ctx context.Context, f *spooled) (unsent int64, er
 			}
 		}
 	}
+	if err == nil {
+		err = f.sendLatecomers(ctx, shelf, journals)
+	}
 	return unsent, cmp.Or(err, damage)
 }
 
@@ -181,10 +184,13 @@ func (r *Recorder) copyJournal(ctx context.Context, f *spooled, to *shelf, j due
 		return err
 	}
 	for _, s := range j.segments {
-		if err := os.Remove(filepath.Join(f.path, s.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+		if !f.fileless[s.Name] { // a file of that name is a latecomer
+			if err := os.Remove(filepath.Join(f.path, s.Name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
 		}
 		delete(f.sent, s.Name)
+		delete(f.fileless, s.Name)
 	}
 	j.settled, j.checked = int64(len(j.text)), true
 	return nil
@@ -193,7 +199,9 @@ func (r *Recorder) copyJournal(ctx context.Context, f *spooled, to *shelf, j due
 // wasDeleted reports whether a journal that the store lacks was there once, and a rule or the operator has taken it with its segments.
 func (f *spooled) wasDeleted(ctx context.Context, from *shelf, j dueJournal) (bool, error) {
 	file, _ := statIfAny(filepath.Join(f.path, j.name))
-	isOld := file != nil && time.Since(file.ModTime()) > rememberFor // an earlier run may have sent it
+	mark, _ := statIfAny(filepath.Join(f.path, announcedName))
+	// An earlier run may have sent it.
+	isOld := file != nil && (time.Since(file.ModTime()) > rememberFor || mark != nil && mark.Size() > 0 && !file.ModTime().After(mark.ModTime()))
 	if j.last == nil || j.settled < int64(len(j.text)) && !isOld || slices.ContainsFunc(j.segments, func(s *segmentLine) bool { return !isAbsent(f.path, s.Name) }) {
 		return false, nil
 	}
@@ -257,7 +265,7 @@ func (f *spooled) sendSegments(ctx context.Context, to *shelf, j dueJournal) (lo
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if err == nil && kept {
+		if f.fileless[name] = data == nil; err == nil && kept {
 			f.sent[name] = true
 		} else if err == nil {
 			lost = append(lost, s)
@@ -267,16 +275,21 @@ func (f *spooled) sendSegments(ctx context.Context, to *shelf, j dueJournal) (lo
 	return lost, err
 }
 
-// readSegment returns nil and no error if the spool has no good file of it.
+// readSegment returns nil and no error if the spool has no good file of it. It takes one back that has become whole since it was set aside.
 func (f *spooled) readSegment(s *segmentLine) ([]byte, error) {
 	path := filepath.Join(f.path, s.Name)
+	isWhole := func(data []byte) bool {
+		return len(data) == s.Bytes && (s.CRC32 == 0 || crc32.ChecksumIEEE(data) == s.CRC32)
+	}
 	data, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, nil
+		if data, _ = os.ReadFile(path + damagedSuffix); !isWhole(data) || os.Rename(path+damagedSuffix, path) != nil {
+			return nil, nil
+		}
 	case err != nil:
 		return nil, err
-	case len(data) != s.Bytes || s.CRC32 != 0 && crc32.ChecksumIEEE(data) != s.CRC32:
+	case !isWhole(data):
 		return nil, os.Rename(path, path+damagedSuffix)
 	}
 	return data, nil
