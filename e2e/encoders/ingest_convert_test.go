@@ -96,6 +96,18 @@ func TestIngestTakesOverFromRareKeyframesWithoutLosingAPicture(t *testing.T) {
 	}
 }
 
+// The stream goes from two layers to one, for which an edge may pass over one group.
+func TestIngestKeepsTheH264BesideHEVCUntilItTakesOver(t *testing.T) {
+	t.Parallel()
+	publish(t, startGateway(t, door()).ffmpeg("rtmp", target(t), liveInputs+liveH265+"-g 9999 -c:a aac"))
+	pictures, _ := take(t, join(t), 8*time.Second)
+	decode(t, pictures)
+	wantRising(t, pictures)
+	if gaps := gapsIn(pictures, 90_000, 2900*time.Millisecond); len(gaps) > 0 {
+		t.Errorf("the video has gaps of %v", gaps)
+	}
+}
+
 // A gateway with cores for one small conversion makes a large feed smaller, refuses the next, and passes on what is playable.
 func TestIngestBoundsItsConversions(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"time"
+
 	"spillway.example/spillway/internal/ingest/feed"
 	"spillway.example/spillway/internal/media/codec/av1"
 )
@@ -28,6 +30,23 @@ func (v *videoRoute) startBeside(keyframe feed.Packet) {
 		return
 	}
 	v.beside = beside
+}
+
+// feedBeside passes a picture on to the second layer, and stops that once it has had time to yield its last.
+func (v *videoRoute) feedBeside(picture feed.Packet) {
+	if b := v.beside; b != nil && (picture.PTS-handOverTime > time.Duration(b.until.Load()) || b.write(picture) != nil) {
+		v.stopBeside()
+	}
+}
+
+// endBeside ends the second layer where the untouched one ends, since the video is now converted in its own.
+func (v *videoRoute) endBeside() {
+	if v.beside == nil || v.treatment != handingOver {
+		v.stopBeside()
+		return
+	}
+	v.out.setBeside(false)
+	v.beside.until.Store(int64(v.from - time.Millisecond))
 }
 
 func (v *videoRoute) stopBeside() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -55,7 +56,8 @@ type videoRoute struct {
 	sentUntil time.Duration  // the latest PTS that has passed
 	flawed    bool           // a playable flaw has shown since the latest keyframe
 
-	beside *videoRoute // makes H.264 of video that passes but that many cannot play, as a second layer
+	beside *videoRoute  // makes H.264 of video that passes but that many cannot play, as a second layer
+	until  atomic.Int64 // the PTS from which its converter's pictures are left out. The converter's goroutine reads it
 
 	flaw      *flaw // for which it is converted; nil with a ladder
 	converter *ffmpeg.Converter
@@ -69,6 +71,7 @@ type videoRoute struct {
 
 func newVideoRoute(r *route, tools tools, notes *notes) *videoRoute {
 	v := &videoRoute{route: r, tools: tools, notes: notes, sentUntil: math.MinInt64, mostLines: math.MaxInt}
+	v.until.Store(math.MaxInt64)
 	if carried[r.track.Codec] != 0 && tools.ladder == nil {
 		v.untouched = newLoggedLayer(r.out, r.layer, carried[r.track.Codec])
 	}
@@ -84,7 +87,9 @@ func (v *videoRoute) write(picture feed.Packet) error {
 		}
 	case handingOver:
 		v.handOver(picture)
+		v.feedBeside(picture)
 	case converting:
+		v.feedBeside(picture)
 	}
 	if reshaped {
 		v.resize()
@@ -143,9 +148,7 @@ func (v *videoRoute) pass(picture feed.Packet) error {
 	if v.treatment != converting {
 		v.send(picture, frame)
 	}
-	if v.beside != nil && v.beside.write(picture) != nil {
-		v.stopBeside()
-	}
+	v.feedBeside(picture)
 	return err
 }
 
@@ -177,7 +180,14 @@ func (v *videoRoute) mend(f *flaw, latest feed.Packet) error {
 	}
 	v.flaw, v.sentAs = f, media.H264
 	v.treatment, v.from = v.takeover(f, latest)
-	v.startConverter(videoSink(v.out, v.layer, media.H264))
+	v.endBeside()
+	send := videoSink(v.out, v.layer, media.H264)
+	v.startConverter(func(picture feed.Packet) error {
+		if picture.PTS >= time.Duration(v.until.Load()) {
+			return nil
+		}
+		return send(picture)
+	})
 	v.converter.TakeOver(v.backlog, v.from)
 	v.backlog = ffmpeg.Backlog{}
 	return nil
@@ -209,7 +219,10 @@ func (v *videoRoute) admit(f *flaw) error {
 	case f.playable && v.beside != nil && v.beside.lines < v.survey.height():
 		return errNoCores
 	}
-	switch v.stopBeside(); { // whose cores it takes
+	if v.beside != nil {
+		v.tools.cores.set(&v.beside.share, 0) // the conversion takes its place
+	}
+	switch {
 	case !v.claim(!f.playable):
 		return errNoCores
 	case !f.beside && !v.out.setCodec(v.layer, media.H264):
