@@ -99,7 +99,8 @@ func TestIngestTakesOverFromRareKeyframesWithoutLosingAPicture(t *testing.T) {
 // The stream goes from two layers to one, for which an edge may pass over one group.
 func TestIngestKeepsTheH264BesideHEVCUntilItTakesOver(t *testing.T) {
 	t.Parallel()
-	publish(t, startGateway(t, door()).ffmpeg("rtmp", target(t), liveInputs+liveH265+"-g 9999 -c:a aac"))
+	// x265 lowers the priority of a pool's threads, and would then fall behind on a busy machine.
+	publish(t, startGateway(t, door()).ffmpeg("rtmp", target(t), liveInputs+strings.Replace(liveH265, "pools=1", "pools=none", 1)+"-g 9999 -c:a aac"))
 	pictures, _ := take(t, join(t), 8*time.Second)
 	decode(t, pictures)
 	wantRising(t, pictures)

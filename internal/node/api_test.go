@@ -91,7 +91,7 @@ func TestTheListsComeInPagesAndNameTheNodesThatAreSilent(t *testing.T) {
 		spare.Close()
 		two.Close()
 		time.Sleep(time.Second)
-		for path, want := range map[string][]string{"/broadcasts?": {"spare", "two"}, "/streams?": {"spare"}, "/senders?": {"spare"}, "/sessions?": {"two"}, "/usage?": {"spare"}} {
+		for path, want := range map[string][]string{"/broadcasts?": {"spare", "two"}, "/streams?": {"spare"}, "/senders?": {"spare"}, "/sessions?": {"two"}, "/usage?": {"spare", "two"}} {
 			if _, last := walk(path); !slices.Equal(last.Unreached, want) {
 				t.Errorf("%s says that %q did not answer", path, last.Unreached)
 			}

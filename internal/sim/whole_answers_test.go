@@ -17,6 +17,7 @@ import (
 func init() {
 	schedules["stored-answers"] = schedule{storedAnswersThroughStarts, 8}
 	schedules["live-answers"] = schedule{liveAnswersThroughDrainsAndCuts, 6}
+	schedules["answers-about-edges"] = schedule{answersAboutEdges, 4}
 }
 
 // apiAnswer has the fields of all the answers that these schedules read.
@@ -200,4 +201,34 @@ func liveAnswersThroughDrainsAndCuts(w *world) {
 	time.Sleep(time.Second)
 	everybody = nil
 	check(w.origins[0], time.Second)
+}
+
+// answersAboutEdges asks the only origin while an edge is cut from it, and as one starts again after a crash.
+func answersAboutEdges(w *world) {
+	w.keepDisks(trustLocalRequests)
+	w.startMigrating(3, func(l *layout) { l.origins, l.relays, l.deaf = 1, 2, false })
+	w.awaitFleet()
+	crowd := w.arrive(6, time.Second)
+	for _, v := range crowd {
+		v.stock, v.browser = true, true
+	}
+	time.Sleep(6 * time.Second)
+	ask, origin := w.newBackOffice(), w.origins[0]
+	first := ask(origin, "GET /sessions", "")
+	w.kill(w.edge(crowd[0].edgeAt(now())))()
+	var list apiAnswer
+	for until := now() + 6*time.Second; now() < until; time.Sleep(between(w, 5*time.Millisecond, 50*time.Millisecond)) {
+		if list = ask(origin, "GET /sessions", ""); list.whole() && len(list.Sessions.Sessions) != len(first.Sessions.Sessions) {
+			w.failf("at %v the list has %d of %d sessions", now(), len(list.Sessions.Sessions), len(first.Sessions.Sessions))
+			return
+		}
+	}
+	if !list.whole() || len(list.Sessions.Sessions) != len(crowd) || !ask(origin, "GET /usage", "").whole() {
+		w.failf("at %v an answer is not whole, though all nodes run", now())
+	}
+	apart := w.edge(crowd[0].edgeAt(now()))
+	w.cutLink(origin, apart)
+	if reading := ask(origin, "GET /usage", ""); !slices.Equal(reading.Unreached, []string{apart.name}) {
+		w.failf("the usage lacks what %s has sent, and names %v", apart.name, reading.Unreached)
+	}
 }

@@ -83,3 +83,18 @@ func TestTheRollNamesOnlyTheLatestOfVeryManyNodes(t *testing.T) {
 		t.Errorf("it names %d nodes, from %s on", len(names), names[0])
 	}
 }
+
+func TestANodeThatStartedAgainUnseenAfterItsDrainIsAStranger(t *testing.T) {
+	r := testkit.Must(OpenRoll("", ""))
+	view := &fleet.View{Absent: []fleet.Member{{Name: "edge", Drained: true}}}
+	r.enrol(query{Caller: "edge", Run: 1, Drained: true})
+	if strangers := r.unlisted(view); len(strangers) > 0 {
+		t.Errorf("after the drain, the strangers are %v", strangers)
+	}
+	r.enrol(query{Caller: "edge", Run: 2})
+	for _, view := range []*fleet.View{view, {Missed: view.Absent}} {
+		if strangers := r.unlisted(view); len(strangers) != 1 {
+			t.Errorf("after the start, the strangers are %v", strangers)
+		}
+	}
+}

@@ -58,10 +58,16 @@ func (s *Service) pullRolls(ctx context.Context, voters fleet.Voters) (read map[
 // unlisted returns the nodes that may be running, and of which a view has no word. An origin or a packager has answers on its disk,
 // and counts for as long as the roll has it. Any other counts for as long as gossip would have remembered it.
 func (r Roll) unlisted(view *fleet.View) (members []fleet.Member) {
+	listed := map[string]bool{}
+	for i, member := range slices.Concat(view.Alive, view.Absent, view.Missed) {
+		// One that the view has as drained and gone has been started again, unless it has left the roll too.
+		if i < len(view.Alive) || !member.Drained {
+			listed[member.GivenName()] = true
+		}
+	}
 	for _, p := range r.All() {
 		member := fleet.Member{Name: p.Name, Roles: p.Roles}
-		_, listed := view.Find(p.Name)
-		if p.Left || listed || slices.ContainsFunc(view.Missed, func(m fleet.Member) bool { return m.Name == p.Name }) {
+		if p.Left || listed[p.Name] {
 			continue
 		}
 		if member.Has(fleet.Origin) || member.Has(fleet.Packager) || time.Since(time.Unix(p.Seen, 0)) < rollPrecision+fleet.ForgetAfter {

@@ -39,6 +39,7 @@ type Collector struct {
 	// UsageDamaged, if set, reports whether the node has lost some of its ledger.
 	UsageDamaged func() bool
 
+	startedAt mono.Time
 	others    peers.Peers
 	register  *audience.Register
 	collector audience.Collector
@@ -55,7 +56,7 @@ type Collector struct {
 
 // NewCollector makes the node answer the collecting origins.
 func NewCollector(others peers.Peers, register *audience.Register, ledger *replica.Set[usage.Entry]) *Collector {
-	c := &Collector{others: others, register: register, readAt: map[string]mono.Time{}, announced: make(chan struct{}, 1)}
+	c := &Collector{startedAt: mono.Now(), others: others, register: register, readAt: map[string]mono.Time{}, announced: make(chan struct{}, 1)}
 	c.usage = replica.ShareAndOffer(ledger, others, "usage", nil)
 	register.Announced = func() {
 		select {

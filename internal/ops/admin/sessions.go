@@ -1,14 +1,17 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/fleet"
 	"spillway.example/spillway/internal/control/peers"
 	"spillway.example/spillway/internal/control/rpc"
@@ -20,13 +23,17 @@ import (
 
 const (
 	sessionsCall rpc.Method[SessionQuery, foundSessions] = "sessions"
-	whoseCall    rpc.Method[string, expulsion]           = "whose-session"
+	whoseCall    rpc.Method[string, whereabouts]         = "whose-session"
 	expelCall    rpc.Method[expulsion, ending]           = "expel"
 
 	// inspectWithin is how long an edge waits for its shards to describe their viewers.
 	inspectWithin = 500 * time.Millisecond
 	// betweenEdges is longer than a session that is being handed over is at neither edge.
 	betweenEdges = 500 * time.Millisecond
+	// longestTakeover is longer than backups take to win a dead edge's sessions, which no edge lists meanwhile.
+	longestTakeover = 3 * time.Second
+	// shortestLife is the least time in which an edge's process can start, get a session with a backup, and be replaced.
+	shortestLife = time.Second
 )
 
 // SessionQuery selects sessions. An empty field matches all.
@@ -47,13 +54,32 @@ type foundSessions struct {
 	Paged bool           // always true. Without it, release 0.8.0 would take the reply for all of the edge's oldest sessions
 	More  bool           // it has others after these
 	Ended map[string]int `codec:",omitempty"` // as in audience.Found
+	Age   time.Duration  `codec:",omitempty"` // of its process; zero from release 0.8.0
 }
+
+// newlyStarted returns the edges whose earlier processes may have sessions that an older edge is about to take over. A zero age is a great one.
+func newlyStarted(ages map[string]time.Duration) (edges []string) {
+	var oldest time.Duration
+	for _, age := range ages {
+		oldest = max(oldest, cmp.Or(age, math.MaxInt64))
+	}
+	for edge, age := range ages {
+		if age > 0 && age < min(longestTakeover, oldest-shortestLife) {
+			edges = append(edges, edge)
+		}
+	}
+	return edges
+}
+
+// age is never zero.
+func (c *Collector) age() time.Duration { return mono.Now().Sub(c.startedAt) + 1 }
 
 func (c *Collector) findSessions(ctx context.Context, query SessionQuery) (foundSessions, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectWithin)
 	defer cancel()
+	age := c.age()
 	found := c.register.Find(ctx, query.After, query.Limit, query.matches)
-	return foundSessions{Sessions: status.Sessions{Sessions: found.Sessions, Page: status.Page{Total: found.Total}}, Paged: true, More: found.More, Ended: found.Ended}, nil
+	return foundSessions{Sessions: status.Sessions{Sessions: found.Sessions, Page: status.Page{Total: found.Total}}, Paged: true, More: found.More, Ended: found.Ended, Age: age}, nil
 }
 
 func byPlace(a, b audience.Session) int { return a.Place().Compare(b.Place()) }
@@ -77,7 +103,7 @@ func mergeSessions(edges []string, query SessionQuery, ask func(string, SessionQ
 	const spare = 8
 	page = status.Sessions{Sessions: []audience.Session{}, Page: status.Page{Unreached: []string{}}}
 	readTo, totals := map[string]audience.Place{}, map[string]int{} // the first has the edges with more
-	ended := map[string]int{}
+	ended, ages := map[string]int{}, map[string]time.Duration{}
 	for _, edge := range edges {
 		readTo[edge] = query.After
 	}
@@ -96,6 +122,9 @@ func mergeSessions(edges []string, query SessionQuery, ask func(string, SessionQ
 		for i, edge := range edges {
 			found := replies[i].Sessions.Sessions
 			page.Sessions, totals[edge] = append(page.Sessions, found...), max(totals[edge], replies[i].Total)
+			if _, known := ages[edge]; !known && whole[i] {
+				ages[edge] = replies[i].Age
+			}
 			for id, migrations := range replies[i].Ended {
 				ended[id] = max(ended[id], migrations)
 			}
@@ -116,7 +145,7 @@ func mergeSessions(edges []string, query SessionQuery, ask func(string, SessionQ
 	for _, total := range totals {
 		page.Total += total
 	}
-	slices.Sort(page.Unreached)
+	page.Unreached = peers.Union(page.Unreached, newlyStarted(ages))
 	more, page.Sessions = len(readTo) > 0 || len(page.Sessions) > query.Limit, page.Sessions[:min(len(page.Sessions), query.Limit)]
 	if !more && query.After == (audience.Place{}) { // the edges' totals may have a migrating session twice, or not at all
 		page.Total = len(page.Sessions)
@@ -124,10 +153,16 @@ func mergeSessions(edges []string, query SessionQuery, ask func(string, SessionQ
 	return page, more
 }
 
-// expulsion names a session that is to end, and the client that is not to open another. It is zero if there is no such session.
+// expulsion names a session that is to end, and the client that is not to open another.
 type expulsion struct {
 	Session           string // its public ID
 	Broadcast, Client string
+}
+
+// whereabouts is an edge's word on a session. It names none if the edge lacks it.
+type whereabouts struct {
+	Session, Broadcast, Client string        // as in expulsion
+	Age                        time.Duration `codec:",omitempty"` // as in foundSessions
 }
 
 // ending is what has come of an expulsion at one edge.
@@ -136,11 +171,12 @@ type ending struct {
 	Ended bool // and no backup can take it over
 }
 
-func (s *Service) whoseSession(_ context.Context, publicID string) (expulsion, error) {
+func (s *Service) whoseSession(_ context.Context, publicID string) (whereabouts, error) {
+	reply := whereabouts{Age: s.Collector.age()}
 	if session, found := s.Collector.register.Named(publicID); found {
-		return expulsion{publicID, session.Broadcast, token.ClientID(session.Fingerprint)}, nil
+		reply.Session, reply.Broadcast, reply.Client = publicID, session.Broadcast, token.ClientID(session.Fingerprint)
 	}
-	return expulsion{}, nil
+	return reply, nil
 }
 
 func (s *Service) expel(ctx context.Context, e expulsion) (ending, error) {
@@ -158,15 +194,20 @@ func (s *Service) EndSession(ctx context.Context, publicID string) error {
 	var silent []string
 	for _, pause := range []time.Duration{0, betweenEdges} {
 		time.Sleep(pause)
-		var whose map[string]expulsion
+		var whose map[string]whereabouts
 		whose, silent = peers.GatherCall(ctx, s.Peers, whoseCall, publicID, fleet.Edge)
 		edges := slices.Sorted(maps.Keys(whose))
 		holder := slices.IndexFunc(edges, func(edge string) bool { return whose[edge].Session != "" })
 		if holder < 0 {
+			ages := map[string]time.Duration{}
+			for edge, reply := range whose {
+				ages[edge] = reply.Age
+			}
+			silent = append(silent, newlyStarted(ages)...)
 			continue
 		}
 		// The client asks again as soon as its session ends, so the other edges hear first.
-		e := whose[edges[holder]]
+		e := expulsion{publicID, whose[edges[holder]].Broadcast, whose[edges[holder]].Client}
 		peers.Call(ctx, s.Peers, edges, expelCall, expulsion{Broadcast: e.Broadcast, Client: e.Client})
 		replies := peers.Call(ctx, s.Peers, edges, expelCall, e)
 		unconfirmed := slices.DeleteFunc(slices.Clone(edges), func(edge string) bool {
