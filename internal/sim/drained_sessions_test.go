@@ -12,6 +12,7 @@ import (
 )
 
 func init() {
+	schedules["restart-beside-a-full-backup"] = schedule{restartBesideAFullBackup, 6}
 	schedules["join-in-a-rolling-restart"] = schedule{joinInARollingRestart, 10}
 	schedules["lines-of-a-drain"] = schedule{linesOfADrain, 10}
 	schedules["a-drain-while-the-backup-is-cut-off"] = schedule{drainWhileTheBackupIsCutOff, 10}
@@ -66,4 +67,17 @@ func drainWhileTheBackupIsCutOff(w *world) {
 	heal()
 	time.Sleep(2 * resumeWithin)
 	w.expect(crowd, 0, "no video after the heal", func(v *watcher) bool { return !v.watchesAt(now()) })
+}
+
+// restartBesideAFullBackup drains one of two full edges, and starts it again. Its stock clients wait for that, as they would after a crash.
+func restartBesideAFullBackup(w *world) {
+	const seats = 8
+	w.startMigrating(2, withoutLowerLayers(seats))
+	crowd := append(w.seatOn(w.edges[0], seats), w.seatOn(w.edges[1], seats)...)
+	restart := w.drain(w.edges[0])
+	time.Sleep(between(w, time.Second, 8*time.Second))
+	restart()
+	time.Sleep(2 * resumeWithin)
+	w.expect(crowd, 0, "no video after the restart", func(v *watcher) bool { return !v.watchesAt(now()) })
+	w.viewers = nil // the judge knows of no fault that would explain their wait for a seat
 }

@@ -110,12 +110,20 @@ func (c *Cover) planIsReady(now mono.Time) bool {
 }
 
 // AwaitsBackup reports whether a drain should wait before it ends a stock client's session. In a rolling restart,
-// the edge that was restarted last may be ready a moment before it stands by again.
+// the edge that was restarted last may be ready a moment before it stands by again. If its backups are still full after that,
+// the session goes to one all the same, since this edge may soon be back to take it.
 func (c *Cover) AwaitsBackup(now mono.Time) bool {
 	if c.drainedAt = cmp.Or(c.drainedAt, now); c.backups.HasSilentBackup() {
 		c.missedAt = min(now, c.drainedAt.Add(cutWait-backupWait))
 	}
-	return !c.CanAskAgain(now) && now.Sub(max(c.drainedAt, c.missedAt)) < backupWait && c.backups.ExpectsBackup()
+	switch waited := now.Sub(max(c.drainedAt, c.missedAt)); {
+	case c.CanAskAgain(now):
+		return false
+	case waited < backupWait:
+		return c.backups.ExpectsBackup()
+	default:
+		return waited < backupWait+LongestHandOver && c.backups.LetWait()
+	}
 }
 
 // FollowPartner lets a drain hand a stock client's session to a backup at which only its partner's seat is left for it, until the given time.

@@ -75,6 +75,21 @@ func (c *Cover) SharesSeat(partner string, until mono.Time) {
 	c.changeLineup(func(l *lineup) { l.partner, l.sharesUntil = partner, until })
 }
 
+// LetWait lets the session go to a backup that has no seat for it, and reports whether it has such a backup. It then waits there as after a crash.
+func (c *Cover) LetWait() bool {
+	owned := c.owned()
+	if owned == nil || c.leases.held() {
+		return false
+	}
+	l := *owned.lineup.Load()
+	if !l.mayWait {
+		c.changeLineup(func(l *lineup) { l.mayWait = true })
+	}
+	l.mayWait = true
+	_, _, ok := l.taker()
+	return ok
+}
+
 // Interim reports whether the edge serves the session only until the one that its client has selected is back. The client's
 // feedback and checks then go to that one's address. It also reports whether the session can now go to an edge at which it may stay.
 func (c *Cover) Interim() (interim, over bool) {
@@ -122,7 +137,11 @@ func (l *leases) findHeir(now mono.Time, owned *session, lineup *lineup, motive 
 			continue
 		}
 		terms.Hold, terms.Partner = message.HoldID{Session: owned.description.Session, Number: lineup.Places[i].Hold}, lineup.partner
-		if verdict := l.search.ask(now, lineup, r, i, terms); verdict > best {
+		verdict := l.search.ask(now, lineup, r, i, terms)
+		if lineup.mayWait && lineup.peers[i].room.Load() <= 0 {
+			verdict = max(verdict, message.Unheard) // it checks no viewer for whom it has no seat
+		}
+		if verdict > best {
 			rank, place, best = r, i, verdict
 		}
 		if motive == (Motive{}) || waited < budget.NextHeirAfter || best >= message.Behind && motive.settlesFor(best, waited) {

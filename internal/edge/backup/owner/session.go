@@ -39,6 +39,8 @@ type lineup struct {
 	// Until sharesUntil, a backup without room may yet take the session, on its partner's seat.
 	partner     string
 	sharesUntil mono.Time
+	// mayWait says that a backup without room may take the session too, which then waits there for a seat.
+	mayWait bool
 }
 
 // newSession returns the record of a session whose owner is this edge.
@@ -100,7 +102,7 @@ func (l *lineup) taker() (r lease.Rank, place int, ok bool) {
 }
 
 func (l *lineup) takes(place int) bool {
-	return l.mayReach(place) && l.peers[place].view.Load().serving && (l.peers[place].room.Load() > 0 || mono.Now() < l.sharesUntil)
+	return l.mayReach(place) && l.peers[place].view.Load().serving && (l.peers[place].room.Load() > 0 || l.mayWait && l.peers[place].view.Load().usable || mono.Now() < l.sharesUntil)
 }
 
 // mayReach reports whether the edge at a place has a path to the viewer, or may have one that the owner has yet to hear of.
