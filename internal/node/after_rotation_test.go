@@ -1,13 +1,19 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
+	"spillway.example/spillway/client"
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
 	"spillway.example/spillway/internal/control/signal"
@@ -104,12 +110,30 @@ func TestAFleetsFirstViewersOutlastARollingRestartAfterARotation(t *testing.T) {
 	}
 }
 
+func TestOurClientsOutlastARollingRestartAfterTheirSiteHasRemovedItsKey(t *testing.T) {
+	t.Parallel()
+	restartAfter(t, 2*time.Second, func(c *cluster) (func(*Config), string, func()) {
+		key, file := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), filepath.Join(c.TempDir(), "keys.json")
+		c.write(file, site{"old": key}.jwks())
+		return func(c *Config) { c.TokenKeys = file }, siteToken("EdDSA", "old", key, jwt.MapClaims{"aud": nil}), func() {
+			c.write(file, site{"new": ed25519.NewKeyFromSeed(bytes.Repeat([]byte{1}, ed25519.SeedSize))}.jwks())
+			time.Sleep(5 * time.Second)
+		}
+	})
+}
+
 func restartAfterARotation(t *testing.T, joinAfter time.Duration) {
+	restartAfter(t, joinAfter, func(c *cluster) (func(*Config), string, func()) { return func(*Config) {}, "", c.rotateSecret })
+}
+
+// restartAfter voids the viewers' token, which is the fleet's own if it is empty, and then restarts the edges in turn.
+func restartAfter(t *testing.T, joinAfter time.Duration, prepare func(*cluster) (configure func(*Config), shown string, void func())) {
 	virtual.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		door := c.add("origin", "origin")
+		configure, shown, void := prepare(c)
+		door := c.add("origin", "origin", configure)
 		addEdge := func(i int) {
-			c.add(fmt.Sprint("edge-", i), "edge", func(c *Config) {
+			c.add(fmt.Sprint("edge-", i), "edge", configure, func(c *Config) {
 				c.Media, c.Gossip, c.Link = fmt.Sprint("127.0.0.1:", 5000+i), fmt.Sprint("127.0.0.1:", 5010+i), fmt.Sprint("127.0.0.1:", 5020+i)
 			})
 		}
@@ -122,7 +146,11 @@ func restartAfterARotation(t *testing.T, joinAfter time.Duration) {
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		for i := range 3 {
-			viewer := c.watch(door, fmt.Sprint("/whep/cup/game?edge=edge-", i))
+			watch := c.watch
+			if shown != "" {
+				watch = func(door *Node, path string) *client.Viewer { return c.watchWith(door, path, shown) }
+			}
+			viewer := watch(door, fmt.Sprint("/whep/cup/game?edge=edge-", i))
 			go func() {
 				var err error
 				for err == nil {
@@ -132,7 +160,7 @@ func restartAfterARotation(t *testing.T, joinAfter time.Duration) {
 			}()
 		}
 		time.Sleep(3 * time.Second)
-		c.rotateSecret()
+		void()
 		for i, edge := range slices.Clone(c.nodes[1:]) {
 			c.retire(edge)
 			addEdge(i)

@@ -100,7 +100,7 @@ func (n *Node) startRole(role fleet.Role) error {
 		config.Socket, config.Census = n.listeners.links, n.survey.Census.Store
 	}
 	if role == fleet.Edge {
-		n.edge = edge.New(n.withBackups(edge.Config{Endpoint: n.endpoint, Seats: n.seatsFor(n.endpoint.Shards()), Bitrate: p.MaxMbit * 1e6, Packets: p.MaxPackets, NoDoor: p.NoDoor, SeatBitrate: p.seatBitrate(), LowersWhenFull: p.lowersWhenFull(), Joins: n.joins, Register: &n.register, RotatedWithin: n.ring.RetiredWithin, Log: n.log}))
+		n.edge = edge.New(n.withBackups(edge.Config{Endpoint: n.endpoint, Seats: n.seatsFor(n.endpoint.Shards()), Bitrate: p.MaxMbit * 1e6, Packets: p.MaxPackets, NoDoor: p.NoDoor, SeatBitrate: p.seatBitrate(), LowersWhenFull: p.lowersWhenFull(), Joins: n.joins, Register: &n.register, RotatedWithin: n.keyRetiredWithin, Log: n.log}))
 		n.onClose(n.edge.Close)
 		config.Sink, config.Load, config.Watched = n.edge, n.loadForTree, n.edge.Watched
 	}

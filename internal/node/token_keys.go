@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"spillway.example/spillway/internal/control/jwks"
 	"spillway.example/spillway/internal/control/token"
@@ -23,4 +24,9 @@ func (n *Node) issuer() token.Issuer {
 		issuer.Keys = n.tokenKeys
 	}
 	return issuer
+}
+
+// keyRetiredWithin reports whether a secret or a site's key has been removed so lately, which may have voided a viewer's token.
+func (n *Node) keyRetiredWithin(d time.Duration) bool {
+	return n.ring.RetiredWithin(d) || n.tokenKeys != nil && n.tokenKeys.RetiredWithin(d)
 }

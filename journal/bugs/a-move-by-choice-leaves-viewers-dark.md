@@ -24,6 +24,6 @@ A viewer who still answers 1.2 s after its last picture gets them all back from 
 **Not built.** The edge could go on sending until the next edge has begun. But a browser cannot be kept from showing a frame twice, and without a word from the door the edge cannot know where to stop.
 
 **What is left.** Those who were asked before the first came back freeze once, for 1.3 s plus the time between their streams' keyframes. They also have no backups from then on, so a failure of the edge costs them a new session.
-A drain, or a verdict on the edge, still ends the session of a viewer whose key has gone if it sends that viewer to a door.
+A drain, or a verdict on the edge, also ended the session of a viewer whose key had gone. A site's removal of a key now marks the sessions [as that of a secret does](restart-after-a-rotation-drops-our-clients.md), at the same cost, which `TestOurClientsOutlastARollingRestartAfterTheirSiteHasRemovedItsKey` shows for drains. That needs `--token-keys` at the edge, and a backup.
 
 **Tests.** The schedules `new-edge-without-a-door` and `new-edge-with-rare-keyframes`, which failed 8 and 7 of 8 seeds before.

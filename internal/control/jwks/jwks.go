@@ -48,6 +48,8 @@ type Set struct {
 	kept   *keys // the copy on disk, or nil. It may be of any age, so it counts only once a reading has failed
 	latest atomic.Pointer[reading]
 
+	removedAt atomic.Pointer[time.Time] // when a reading last lacked a key that had been in force
+
 	saving sync.Mutex
 	ration *rate.Limiter // of the readings that tokens ask for
 
@@ -135,6 +137,9 @@ func (s *Set) read() (changed bool) {
 	if err != nil {
 		next.keys, next.problem = cmp.Or(last.keys, s.kept), fmt.Errorf("%v: %w", s.source, err)
 	}
+	if last.keys != nil && !next.keys.hasAllOf(last.keys) {
+		s.removedAt.Store(new(time.Now()))
+	}
 	s.latest.Store(next)
 	close(last.outdated)
 	if changed = err == nil && (last.keys == nil || !bytes.Equal(last.keys.text, text)); changed {
@@ -188,6 +193,12 @@ func (s *Set) readAfter(at time.Time) {
 		s.next = time.Now().Add(wait)
 		time.AfterFunc(wait, func() { s.read() })
 	}
+}
+
+// RetiredWithin reports whether a key has been removed so lately.
+func (s *Set) RetiredWithin(d time.Duration) bool {
+	at := s.removedAt.Load()
+	return at != nil && time.Since(*at) < d
 }
 
 // Doubt implements token.PublicKeys.

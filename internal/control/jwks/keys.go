@@ -1,10 +1,13 @@
 package jwks
 
 import (
+	"bytes"
 	"crypto/rsa"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/MicahParks/jwkset"
@@ -77,6 +80,12 @@ func (k *keys) find(token *jwt.Token) (any, error) {
 		return nil, jwkset.ErrKeyNotFound
 	}
 	return found, nil
+}
+
+func (k *keys) hasAllOf(earlier *keys) bool {
+	return bytes.Equal(k.text, earlier.text) || !slices.ContainsFunc(earlier.usable, func(old jwkset.JWK) bool {
+		return !slices.ContainsFunc(k.usable, func(key jwkset.JWK) bool { return reflect.DeepEqual(key.Marshal(), old.Marshal()) })
+	})
 }
 
 // flaws returns what an operator must know of the set, or "".
