@@ -104,6 +104,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Filling a link that is not stated](unstated-links.md)
 - [The viewers behind a link are one connection](one-connection.md)
 - [A keyframe for everyone, on a full link](full-link.md)
+- [Full edges and shared loss, on a quiet machine](full-edges-on-a-quiet-machine.md)
 - [Shedding as little as will do](shedding.md)
 - [One queue for all join work](join-queue.md)
 - [Handshakes wait their turn](handshake-queue.md)

@@ -17,7 +17,7 @@ The fixes of the API's `unreached` had no tester, and nor had the last commits o
 
 - Four of eight fresh seeds of the campaign with all kinds of request broke P4 to P6, in splits and double faults that resemble known bugs. They were not traced.
 - Narrowing all that an edge receives gave gaps of 5.2 and 5.3 s.
-- One run each of `link` and `link-unstated` failed beside other work, and the second broke P1 for six witnesses. Both passed when they were run again. Neither failure was traced.
+- One run each of `link` and `link-unstated` failed beside other work, and the second broke P1 for six witnesses. Both passed when they were run again. [The flaws came again beside busy loops](full-edges-on-a-quiet-machine.md), and were the shaped link's losses.
 - GStreamer asks for all 8,500 numbers that a takeover skips. One viewer then showed damage, once.
 - The Go client never asks for a lost first packet at a change of codec, by reading.
 - A restore with `cp -r` extends retention.

@@ -29,3 +29,5 @@ We then compared every group's loss with the others', at all times. But one prov
 **Cost.** A policer that only some viewers share is not found while most of the others lose half as much.
 
 **Tests.** `TestALossThatAllShareLowersNoGroup` and `TestViewersWithLossesOfTheirOwnFormNoGroup`.
+
+On a quiet machine, three seeds left 97.4 to 97.8% clean. [What taints the rest](../full-edges-on-a-quiet-machine.md) is mostly a repair that the viewer's own link loses for 0.7 s.

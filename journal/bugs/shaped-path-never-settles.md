@@ -36,3 +36,5 @@ A policer gives no warning before its first overflow. Layers therefore rise by h
 
 **With stock players paused.** In one run each on a shared machine, a crowd of 1.5 times a policed link of 43 Mbit/s froze nobody and sent nobody away. One of 1.9 times a link of 71 Mbit/s, which came within 8 s, still froze 135 of 188 viewers for over 1 s.
 Eighteen of our clients were sent away, and nine stock players had gaps of 3 to 10 s. All stock players played at the end.
+
+**A fast crowd.** On a quiet machine, 3 of 8 runs with 1.5 to 2 times a policer's room sent 21 to 36 viewers away. [The cause is traced, and seven changes were tried](../full-edges-on-a-quiet-machine.md). None was better on the whole. `a-rush-is-seated-beyond-a-policer` is expected to fail. Of its first 200 seeds, 108 send viewers away, 156 freeze some for over 1 s, and 4 leave a long gap without a reason.
