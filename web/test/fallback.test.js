@@ -52,3 +52,23 @@ test('HLS takes the lowest layer that has the height at which it is shown, up to
   assert.deepEqual([0, 135, 180, 240, 1080].map((height) => layerWithin(layers, { layer: 2, height })), [2, 0, 0, 1, 2]);
   assert.equal(layerWithin(layers, { layer: 1, height: 720 }), 1);
 });
+
+test('a change of stream during HLS is not called full, unless it takes too long', async (t) => {
+  Object.assign(globalThis, { MediaSource: {} });
+  const streams = ['game', 'cam1'];
+  let now = 0;
+  t.mock.method(performance, 'now', () => now);
+  t.mock.method(globalThis, 'fetch', async () => Response.json({ streams, hls: ['http://packager'] }));
+  const viewer = { pictures: [], main: 'game' };
+  const fallback = new Fallback(viewer, { server: 'http://home', broadcast: 'cup' }, new Lineup(new Doors('http://home'), 'cup', streams), () => '');
+  const full = new Refusal('full', '');
+  for (; now < 50; now++) await setImmediate(fallback.tick(now, full, 0));
+  assert.equal(fallback.explain(full), full);
+  const playing = t.mock.getter(Fallback.prototype, 'status', () => ({ reason: 'full' }));
+  viewer.main = 'cam1';
+  fallback.tick(now, full, 0);
+  playing.mock.restore();
+  assert.equal(fallback.explain(full), undefined);
+  now += 3000;
+  assert.equal(fallback.explain(full), full);
+});
