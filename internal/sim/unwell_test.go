@@ -21,13 +21,16 @@ func init() {
 	// A link that loses packets or has narrowed also holds up the edge's calls to its backups, which a stock client cannot do without.
 	schedules["unwell-lossy"] = schedule{func(w *world) { w.leaveUnwellEdge(w.losePackets, 3*leaveWithin) }, 20}
 	schedules["unwell-link"] = schedule{func(w *world) { w.leaveUnwellEdge(oneOf(w, w.narrowToAThird, w.losePackets), leaveWithin) }, 0}
-	knownIssues["an-edge-with-a-poor-link-is-left-late"] = knownIssue{"unwell-link", `a gap over 3s|the unwell edge`, 1, 300}
+	sideEffects["unwell-link"] = leftLate
+	provoke("an-edge-with-a-poor-link-is-left-late", func(w *world) { w.leaveUnwellEdge(w.loseMorePackets, leaveWithin) }, leftLate, 100, longGap, lateStart)
 	schedules["unwell-edge-comes-back"] = schedule{unwellEdgeComesBack, 4}
 	schedules["unwell-pair"] = schedule{twoEdgesAreUnwell, 4}
 	schedules["unwell-everywhere"] = schedule{faultIsShared, 12}
 	schedules["unwell-for-a-few"] = schedule{edgeFailsAFew, 6}
 	schedules["outlive-unwell-edges"] = schedule{outliveUnwellEdges, 8}
 }
+
+const leftLate = `a gap over 3s|the unwell edge`
 
 // leaveWithin is how long viewers may stay at an unwell edge.
 const leaveWithin = 5 * time.Second
@@ -69,7 +72,14 @@ func (w *world) narrowToAThird(edges ...*server) (cure func()) {
 }
 
 func (w *world) losePackets(edges ...*server) (cure func()) {
-	loss := between(w, 0.1, 0.15)
+	return w.lose(between(w, 0.1, 0.15), edges)
+}
+
+func (w *world) loseMorePackets(edges ...*server) (cure func()) {
+	return w.lose(between(w, 0.2, 0.25), edges)
+}
+
+func (w *world) lose(loss float64, edges []*server) (cure func()) {
 	return w.changePaths(edges, fmt.Sprintf("loses %.0f%% each way", 100*loss), func(_ *server, path *simnet.Path) { path.Loss = loss })
 }
 

@@ -23,10 +23,13 @@ Once the edge is about to be left, viewers who lose over a quarter of their pack
 | And counting viewers who were passed on, with heartbeats only for those whose hand-over was planned | 15 of 200 |
 | And heartbeats only from the alarm on, planned or not | 8 of 200 |
 
+Later, 1 of 100 seeds failed in each of `unwell-link` and `unwell-lossy`, for one cause. Backups took half of the edge's sessions within 0.6 s, before any viewer had reported a loss, and left too few for a verdict.
+Up to three such viewers now count for 5 s as faring like most of the others, if those are in trouble. Both seeds pass with that change alone.
+
 **Wrong guess.** We first spared the link only for viewers whose hand-over was planned. But no plan can be made while the calls fail.
 
 **What is left.** About half of those eight lose 11 to 15% each way. A call that loses a packet three times is given up after 1 s, and a lost SYN costs another second, so a stock client leaves late.
 If that call carries a session which the edge has stopped sending, its viewer freezes for over 3 s. That fails about 2 of 100 seeds of `unwell-lossy` too. It needs a way for hand-overs that does not rest on one TCP connection.
-In the other seeds the backups take all sessions over before a viewer has reported any loss, or the keyframe is lost.
+In the other seeds the backups take all sessions over before a viewer has reported any loss, or the keyframe is lost. These rates were not measured again after the last change.
 
-**Test.** `TestKnownIssues/an-edge-with-a-poor-link-is-left-late`.
+**Tests.** `TestViewersWhomBackupsHaveTakenCountOnlyBesideOthersWhoAreInTrouble`. `TestKnownIssues/an-edge-with-a-poor-link-is-left-late` is expected to fail. It loses 20 to 25% each way, where 9 of 30 seeds fail, since `unwell-link` now shows it too seldom.

@@ -71,8 +71,10 @@ func (m *Meter) Count(now mono.Time, counts *Counts) {
 
 // Departed remembers the viewers who have left an edge in trouble. An edge that loses them for it would otherwise seem to have none.
 type Departed struct {
-	left   mailbox.Box[departure]
-	recent []departure
+	left    mailbox.Box[departure]
+	recent  []departure
+	taken   mailbox.Box[mono.Time]
+	takenAt []mono.Time
 }
 
 type departure struct{ at, suffersUntil mono.Time }
@@ -88,13 +90,26 @@ func (d *Departed) Add(now mono.Time, m *Meter, last Look, passedOn bool) {
 	}
 }
 
-// Count adds them to the counts.
+// AddTaken notes a viewer whose session a backup has taken, against the edge's will. Any goroutine may call it.
+func (d *Departed) AddTaken(now mono.Time) { d.taken.Put(now) }
+
+// Count adds them to the counts of the viewers who are left.
+//
+// A poor link loses the edge its pacts before any viewer has reported, and may leave it too few for a verdict.
+// So those who were taken count as faring like most of the others, if those are in trouble.
 func (d *Departed) Count(now mono.Time, counts *Counts) {
 	d.recent = slices.DeleteFunc(append(d.recent, d.left.Take()...), func(v departure) bool { return now.Sub(v.at) >= suffersFor })
 	for _, v := range d.recent {
 		if counts.Watching, counts.Troubled = counts.Watching+1, counts.Troubled+1; now < v.suffersUntil {
 			counts.Suffering++
 		}
+	}
+	d.takenAt = slices.DeleteFunc(append(d.takenAt, d.taken.Take()...), func(at mono.Time) bool { return now.Sub(at) >= aftermath+suffersFor })
+	if taken := min(len(d.takenAt), leastViewers); counts.Troubled > 0 && 2*counts.Troubled >= counts.Watching {
+		if 2*counts.Suffering >= counts.Watching {
+			counts.Suffering += taken
+		}
+		counts.Watching, counts.Troubled = counts.Watching+taken, counts.Troubled+taken
 	}
 }
 
