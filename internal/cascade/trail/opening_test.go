@@ -28,3 +28,26 @@ func TestAReplayIsKnownByAnyLayerThatOpensAlike(t *testing.T) {
 		}
 	}
 }
+
+func TestAReplayOfAudioAloneIsKnownByItsFirstSample(t *testing.T) {
+	const frames, apart = 500, 20 * time.Millisecond
+	sound := func(i int) *media.Frame {
+		return &media.Frame{Track: media.Audio, Key: true, Alone: true, Payloads: [][]byte{{1, byte(i), byte(i >> 8)}}}
+	}
+	var first Sampler
+	var aired Aired
+	for i := range frames {
+		if digest := first.Digest(sound(i)); digest != 0 {
+			aired.Add(mono.Start.Add(time.Duration(i)*apart), media.Ticks(time.Duration(i)*apart), digest, time.Minute)
+		}
+	}
+	for from, want := range map[int]bool{0: true, frames / 2: false} { // the second joins late, and trails
+		var next Sampler
+		for i := from; i < frames; i++ {
+			next.Digest(sound(i))
+		}
+		if aired.OpenedLike(&next, mono.Start) != want {
+			t.Errorf("a sender that opens with frame %d is a replay: %v", from, !want)
+		}
+	}
+}

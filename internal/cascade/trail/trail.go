@@ -126,8 +126,9 @@ func (a *Aired) ChangeSender() {
 
 // OpenedLike reports whether the sender, which connected at the given time, opened with the frame that another did on any layer.
 // Their first layers can differ although both play one file, since a gateway's conversion gives other bytes each time.
+// And a sender of audio alone often goes on air before its first sample, so that the others never learn its Opening.
 func (a *Aired) OpenedLike(other *Sampler, connectedAt mono.Time) bool {
-	return a.firstAt.Sub(connectedAt) < SettleTime && slices.ContainsFunc(other.firsts[:], func(digest int64) bool {
+	return a.firstAt.Sub(connectedAt) < SettleTime && slices.ContainsFunc(append(other.firsts[:], other.Opening), func(digest int64) bool {
 		sample, aired := a.samples[digest]
 		return aired && sample.at.Sub(a.firstAt) < matchSlack
 	})
