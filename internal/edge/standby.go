@@ -94,7 +94,7 @@ func (s standby) TakeOver(m backup.Migration) error {
 		if m.Renewed != nil {
 			request.Holder = *m.Renewed
 		}
-		s.edge.migrated(s.ID(), request, signal.Inheritance{Renewal: m.Renewal, Terms: m.Terms, Fingerprint: s.fingerprint})
+		s.edge.migrated(s.ID(), request, signal.Inheritance{Renewal: m.Renewal, Terms: m.Terms, Fingerprint: s.fingerprint, Started: m.History.Started})
 		return nil
 	}
 	// Bookings are settled several times a second. A client that asks again by itself waits for that only until it would.

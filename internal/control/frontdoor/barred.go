@@ -59,6 +59,9 @@ func (h *Holders) Bar(broadcast, client string) {
 
 func (h holding) bar() bar { return bar{Broadcast: h.needs.Broadcast, Client: h.client} }
 
+// predates reports whether a session is older than a bar on its client, and so is another player's.
+func (h holding) predates(b bar) bool { return h.added != 0 && h.added < b.At-barSkew.Milliseconds() }
+
 // barOn returns the bar on a session's client.
 func (h *Holders) barOn(held holding) (b bar, found bool) {
 	if h.bars.Empty() {
@@ -97,7 +100,7 @@ func (h *Holders) endBarred() {
 	holdings := maps.Clone(h.holdings)
 	h.mu.Unlock()
 	for id, held := range holdings {
-		if b, found := h.barOn(held); found && !held.spared && held.added >= b.At-barSkew.Milliseconds() {
+		if b, found := h.barOn(held); found && !held.spared && !held.predates(b) {
 			h.Edge.EndFor(id, signal.ByOperator)
 		}
 	}

@@ -43,7 +43,7 @@ type holding struct {
 	revokedAt time.Time
 	endsAt    mono.Time // if it has one
 	renewal   uint32    // the highest number that the client has given one
-	added     int64     // in Unix milliseconds
+	added     int64     // at its first edge, in Unix milliseconds
 	spared    bool      // it was here before this edge was told to bar its client, so it is another player's
 
 	// A viewer's next ticket needs these.
@@ -82,10 +82,10 @@ func NewHolders(tokens token.Verifier, session func(id string) (Session, bool)) 
 func (h *Holders) add(session string, held holding) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if _, barred := h.barOn(held); barred {
+	if b, barred := h.barOn(held); barred && !held.predates(b) {
 		return errBarred
 	}
-	held.added = time.Now().UnixMilli()
+	held.added = cmp.Or(held.added, time.Now().UnixMilli())
 	if len(h.holdings) >= h.pruneAt {
 		maps.DeleteFunc(h.holdings, func(id string, old holding) bool {
 			_, lives := h.session(id)
@@ -189,7 +189,7 @@ func (h *Holders) endIfNarrowed(id string) {
 func (h *Holders) Adopt(id string, request signal.WatchRequest, inherited signal.Inheritance) {
 	request.Terms = inherited.Terms
 	held := viewerHolding(request)
-	held.client, held.renewal = token.ClientID(inherited.Fingerprint), inherited.Renewal
+	held.client, held.renewal, held.added = token.ClientID(inherited.Fingerprint), inherited.Renewal, inherited.Started
 	if _, lives := h.session(id); !lives {
 		return
 	}

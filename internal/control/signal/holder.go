@@ -16,4 +16,5 @@ type Inheritance struct {
 	Renewal     uint32 // the serial number of the latest renewal
 	Terms       Terms
 	Fingerprint string // of the viewer's DTLS certificate
+	Started     int64  // at its first edge, in Unix milliseconds; zero if that is not known
 }
