@@ -14,8 +14,9 @@ Found by: a model tester, on real processes
 
 The count itself now holds too. Each round has bounds: it may lack the viewers that edges say are passing to another, and for 5 s those of a silent node, and it can have grown only by the newcomers' sessions.
 The collector gives the count within them that is nearest to its last. So a surge shows at once, which keeping the last count would not have done. I first took every new session for growth, and a failover then counted 11 of 9, since our clients open one beside the session that has migrated.
+To doubt a rise for one round was too short as well. In an occasional run a drain left a viewer with two sessions at one edge for two rounds, so a rise during moves is doubted for 5 s.
 
-**Cost.** A dead edge's viewers count for 5 s even if they never return, and a rise without newcomers shows a round late. An edge of 0.8.0 says nothing of passing viewers, so its drain can still lower the count for a round.
+**Cost.** A dead edge's viewers count for 5 s even if they never return, and a rise without newcomers shows a round late, or 5 s. An edge of 0.8.0 says nothing of passing viewers, so its drain can still lower the count for a round.
 
 **What is left.** A killed sender's viewers count until its session times out, since an edge cannot tell it from one that has paused. No fix was tried.
 

@@ -27,8 +27,9 @@ type Collector struct {
 // tally is a broadcast's Record, and its audience in the latest round.
 type tally struct {
 	Record
-	gauges Gauges
-	shown  Gauges // the same, without what may only come of viewers changing edges
+	gauges     Gauges
+	shown      Gauges    // the same, without what may only come of viewers changing edges
+	doubtUntil time.Time // of a rise that is not shown yet; zero if there is none
 }
 
 func (c *Collector) tally(broadcast string, since int64) *tally {
@@ -63,7 +64,7 @@ func (c *Collector) Count(now time.Time, round map[string][]Counts) {
 	}
 	leeways := c.leeways(now, round)
 	for _, t := range c.tallies {
-		t.shown = t.steady(present[t], leeways[t.Broadcast])
+		t.shown = t.steady(now, present[t], leeways[t.Broadcast])
 		// A viewer who changes edge during a round can be counted at both. So an audience must last for two rounds to be a peak.
 		if lasting := int32(min(t.gauges.Viewers, present[t].Viewers)); lasting > t.Peak.Viewers {
 			t.Peak = Point{At: at, Viewers: lasting}

@@ -66,10 +66,20 @@ func (c *Collector) leeways(now time.Time, round map[string][]Counts) map[string
 }
 
 // steady returns the gauges to show for a round. A rise that no newcomer explains is believed once a second round has it.
-func (t *tally) steady(present Gauges, by leeway) Gauges {
-	viewers := max(present.Viewers, min(t.shown.Viewers, present.Viewers+by.unseen))
-	if t.shown.Viewers > 0 { // otherwise they may have been waiting for a sender
-		viewers = min(viewers, max(t.shown.Viewers, t.gauges.Viewers)+by.joined)
+// If it came while viewers were changing edges, it must also outlast silentHold, since a session that its viewer has left counts for some seconds.
+func (t *tally) steady(now time.Time, present Gauges, by leeway) Gauges {
+	viewers, explained := max(present.Viewers, min(t.shown.Viewers, present.Viewers+by.unseen)), t.shown.Viewers+by.joined
+	switch {
+	case viewers <= explained || t.shown.Viewers == 0: // those may have been waiting for a sender
+		t.doubtUntil = time.Time{}
+	case t.doubtUntil.IsZero():
+		if viewers, t.doubtUntil = explained, now; by.unseen > 0 {
+			t.doubtUntil = now.Add(silentHold)
+		}
+	case now.Before(t.doubtUntil):
+		viewers = explained
+	default:
+		t.doubtUntil = time.Time{}
 	}
 	if present.Viewers == 0 {
 		present = t.shown

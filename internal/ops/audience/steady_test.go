@@ -51,3 +51,13 @@ func TestTheCountFollowsARealChange(t *testing.T) {
 		}
 	}
 }
+
+func TestASessionThatAMoveHasLeftBehindIsNoViewer(t *testing.T) {
+	var c Collector
+	for second, round := range []struct{ viewers, passing, want int }{{9, 0, 9}, {10, 3, 9}, {10, 0, 9}, {10, 0, 9}, {10, 0, 9}, {10, 0, 9}, {10, 0, 10}} {
+		c.Count(kickOff.Add(time.Duration(second)*time.Second), map[string][]Counts{"a": {{Broadcast: "cup", Gauges: Gauges{Viewers: round.viewers}, Passing: round.passing}}})
+		if got := c.Summarize(Query{}).Broadcasts[0].Gauges.Viewers; got != round.want {
+			t.Errorf("in second %d it counts %d viewers, and not %d", second, got, round.want)
+		}
+	}
+}
