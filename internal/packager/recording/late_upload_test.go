@@ -1,12 +1,15 @@
 package recording
 
 import (
+	"maps"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hlstest"
 )
 
 func TestALateUploadThatOutlastsARuleIsPassedOver(t *testing.T) {
@@ -44,4 +47,32 @@ func exportPastLateUploads(t *testing.T, deleted media.Position, cases [][2]medi
 			}
 		})
 	}
+}
+
+// A rule deletes by age, and an initialisation section is as old as its last upload.
+func TestARuleSparesTheSectionOfASizeThatASenderHasReturnedTo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var frames []*media.Frame
+		for part, height := range []int{90, 180, 180, 180, 180, 90} {
+			sender := hlstest.Sender{Publication: media.Publication{Name: 3, Ordinal: 1}, FrameRate: 5, Group: time.Second, Height: height}
+			from := noon + media.Position(part)*20*media.Second
+			frames = append(frames, sender.Frames(from, from+20*media.Second)...)
+		}
+		store, s, segments := newMemoryStore(t, 1), new(spooler), packaged(frames)
+		s.start(t, t.TempDir(), store)
+		s.add(segments[:len(segments)/12])
+		store.mu.Lock()
+		old := maps.Clone(store.objects)
+		store.mu.Unlock()
+		s.add(segments[len(segments)/12:])
+		s.End(game, true)
+		time.Sleep(time.Minute)
+		s.stop()
+		maps.DeleteFunc(store.objects, func(name string, data []byte) bool {
+			return strings.HasPrefix(name, "cup/game/") && !strings.HasSuffix(name, journalSuffix) && len(old[name]) > 0 && &old[name][0] == &data[0]
+		})
+		if pictures := len(exportedFrames(t, testkit.Must(ReadStore(t.Context(), store, game)))[0]); pictures < 100*5 {
+			t.Errorf("the export has %d pictures", pictures)
+		}
+	})
 }

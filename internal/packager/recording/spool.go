@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"spillway.example/spillway/internal/media"
+	"spillway.example/spillway/internal/packager/hls"
 )
 
 const (
@@ -56,6 +57,7 @@ type spooled struct {
 	journals   map[string]*spooledJournal // by their paths in the folder
 	sent       map[string]bool            // the media that is in the store, and still here
 	fileless   map[string]bool            // those of them that the spool did not have
+	lastInit   map[hls.Rendition]string   // of the latest segment that was to be sent
 	latecomers map[latecomer]bool         // as of the last round, and whether each has been seen to
 	size       int64                      // of all its journals
 	changedAt  time.Time                  // when that last changed
@@ -90,7 +92,7 @@ func (r *Recorder) copyAll(ctx context.Context, mayGoOn func(media.StreamID, tim
 			_, _ = os.RemoveAll(path), os.Remove(filepath.Dir(path)) // the broadcast may have other streams, and the next round tries again
 			continue
 		}
-		f := cmp.Or(s.folders[id], &spooled{id: id, path: folderOf(r.dir.path, id), journals: map[string]*spooledJournal{}, sent: map[string]bool{}, fileless: map[string]bool{}})
+		f := cmp.Or(s.folders[id], &spooled{id: id, path: folderOf(r.dir.path, id), journals: map[string]*spooledJournal{}, sent: map[string]bool{}, fileless: map[string]bool{}, lastInit: map[hls.Rendition]string{}})
 		folders[id] = f
 		group.Go(func() error {
 			left, err := r.copyFolder(ctx, f)

@@ -212,6 +212,11 @@ func (f *spooled) wasDeleted(ctx context.Context, from *shelf, j dueJournal) (bo
 // sendInits sends the initialisation sections of some segments. It makes one that is missing or damaged again from a keyframe.
 func (f *spooled) sendInits(ctx context.Context, to *shelf, segments []*segmentLine) error {
 	for _, s := range segments {
+		// One that a rendition returns to is sent again, or a lifecycle rule would delete it before the segments in between.
+		if rendition := renditionOfFile(s.Name); f.lastInit[rendition] != s.Init {
+			f.lastInit[rendition] = s.Init
+			delete(f.sent, s.Init)
+		}
 		if f.sent[s.Init] {
 			continue
 		}
