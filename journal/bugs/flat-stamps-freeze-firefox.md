@@ -1,6 +1,6 @@
 # Firefox stays frozen after a sender's return
 
-Ids: frames-9 of 46529776
+Ids: frames-9 of 46529776; views-1
 State: partly fixed
 Found by: a model tester, who judged the clients by real decoders
 
@@ -17,6 +17,8 @@ Found by: a model tester, who judged the clients by real decoders
 **Result.** The tester's script gave 8.6 s before, and 0.8 s after.
 
 **Cost.** One offer for such a viewer, in its own seat.
+
+**A regression of that fix** (views-1). Chromium holds such frames for about 1.2 s and then plays on. The rule took its session away too, and the new one waited for a keyframe: 5.5 s in place of about 3. It now applies only to Firefox.
 
 **What is left.** A stock player in Firefox still freezes.
 

@@ -5,7 +5,7 @@ const HELD_MS = 500;
 
 /**
  * Tells when a receiver holds its frames back because such stamps have misled its clock. Firefox's then
- * does so for up to 10 s, and only a new receiver has a new clock.
+ * does so for up to 10 s, and only a new receiver has a new clock. Chromium's mends itself sooner than a new session could begin.
  */
 export class Mistiming {
   /** Whether whole frames keep coming after such stamps, and none is played. */
@@ -28,7 +28,7 @@ export class Mistiming {
       [this.#heldSince, this.stuck] = [Infinity, false];
     } else if (received > this.#received) {
       this.#heldSince = Math.min(this.#heldSince, now);
-      this.stuck = this.#flat >= FLAT_FRAMES && now - this.#heldSince >= HELD_MS;
+      this.stuck = this.#flat >= FLAT_FRAMES && now - this.#heldSince >= HELD_MS && navigator.userAgent.includes('Firefox/');
     }
     [this.#cursor, this.#received] = [cursor, received];
   }
