@@ -12,6 +12,6 @@ Found by: a model tester (a rehearsal)
 
 **Fix.** Each edge is asked. It prices the senders' tracks by its own tariff, and reads its room from the marks that it admits by. [The decision](../tools-ask-the-edges.md) has the numbers.
 
-**Cost.** The figure is 7 to 17% under what then got in, and lower still for viewers who take thumbnails. An edge of 0.8.0 cannot answer, and counts as no room.
+**Cost.** The figure is 7 to 17% under what then got in, and lower still for viewers who take thumbnails. An edge of 0.8.0 cannot answer. At first it counted as no room, and a model tester found that `check` then failed a fleet with 3,000 free seats during an upgrade (drains-1). Its seats now count, with advice that they may be too many.
 
 **Test.** `TestACheckCountsTheViewersThatTheEdgesThenAdmit` in `internal/node`.

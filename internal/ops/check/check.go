@@ -157,23 +157,24 @@ func (j *judge) room(viewers int, admissions map[string]status.Admission) {
 		return
 	}
 	var now, afterDeath, largest int
-	limits := map[signal.Limit]int{}
+	limits, afterDeathAt := map[signal.Limit]int{}, map[string]int{}
 	for _, edge := range edges {
 		admission, answered := admissions[edge.Name]
 		if !answered {
-			j.warn(edge.Name, "it has not said how many viewers it admits, so its room is not counted", "Upgrade it, or check again.")
-			continue
+			j.warn(edge.Name, "it has not said how many viewers it admits, so all its seats are counted, which may be too many", "Upgrade it, or check again.")
+			admission = status.Admission{Now: edge.Seats, AfterDeath: edge.Seats}
 		}
 		if len(j.Senders) == 0 && edge.Capacity != (status.Capacity{}) {
 			j.fail(edge.Name, "how many viewers its link carries is not known while nobody is sending", "Start the event's encoders, and check again.")
 		}
+		afterDeathAt[edge.Name] = admission.AfterDeath
 		now, afterDeath = now+admission.Now, afterDeath+admission.AfterDeath
 		limits[admission.Limit]++
 	}
 	for _, machine := range j.Machines() {
 		admitted := 0
 		for _, name := range machine {
-			admitted += admissions[name].AfterDeath
+			admitted += afterDeathAt[name]
 		}
 		largest = max(largest, admitted)
 	}

@@ -110,3 +110,17 @@ func TestEachFaultIsFoundWithItsRemedy(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEdgeThatDoesNotSayWhatItAdmitsIsNotTakenToHaveNoRoom(t *testing.T) {
+	nodes := soundFleet()
+	for i := range nodes {
+		nodes[i].Seats = 100
+	}
+	for viewers, passes := range map[int]bool{200: true, 201: false} {
+		verdict := Judge(status.Sum(time.Now(), "", nodes), viewers, Evidence{Trails: []status.Trail{{Broadcast: "cup", Stream: "game", Priority: 1, LagMS: new(int64(400))}}})
+		var text strings.Builder
+		if err := verdict.WriteTable(&text); err != nil || verdict.Passes != passes || !strings.Contains(text.String(), "which may be too many") {
+			t.Errorf("for %d viewers it says:\n%s", viewers, &text)
+		}
+	}
+}
