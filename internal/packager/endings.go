@@ -69,3 +69,11 @@ func (e *endings) mayGoOn(id media.StreamID, since time.Time) bool {
 func (p *Packager) mayGrow(id media.StreamID, since time.Time) bool {
 	return p.endings.mayGoOn(id, since) && (p.config.HasStopped == nil || !p.config.HasStopped(id))
 }
+
+// fedAt returns when a stream's latest frame came, or the zero time if the packager has forgotten the stream.
+func (p *Packager) fedAt(id media.StreamID) (at time.Time) {
+	if s := p.stream(id); s != nil {
+		at = time.Unix(0, s.take.fedAt.Load())
+	}
+	return at
+}

@@ -32,6 +32,8 @@ type Config struct {
 	Public bool           // viewers need no token
 	FFmpeg ffmpeg.Program // empty to offer no AAC
 	Record string         // the recordings' directory; empty to keep none
+	// SiteTokens says that a site signs tokens with keys of its own.
+	SiteTokens bool
 	// Store, unless it is nil, gets the recordings from that directory, and Announce is told of each that is whole.
 	Store    recording.Store
 	Announce func(context.Context, recording.Whole) error
@@ -104,7 +106,7 @@ func New(config Config) (p *Packager, err error) {
 		config: config, absences: absences{startedAt: time.Now()}, wake: make(chan struct{}, 1), drawing: make(chan struct{}, 1), stop: func() {},
 		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{}, peers: map[string]*peer{},
 		held:    heldWork{holding: config.AwaitOrders && config.Record != "", begun: make(chan struct{})},
-		endings: newEndings(), others: newOtherRecorders(), keys: keys{ring: config.Ring, public: config.Public},
+		endings: newEndings(), others: newOtherRecorders(), keys: keys{ring: config.Ring, public: config.Public, siteTokens: config.SiteTokens},
 	}
 	if config.Record != "" {
 		if p.recorder, err = recording.OpenSpool(config.Record, config.Store, config.Log); err != nil {
@@ -137,7 +139,7 @@ func (p *Packager) Start(tree Tree) {
 		go p.recorder.DoubtUnended(ctx, hls.EndAfter, p.receives)
 	}
 	if p.config.Store != nil {
-		go p.recorder.KeepCopying(ctx, recording.Ending{MayGoOn: p.mayGrow, IsLive: p.isLive, Announce: p.config.Announce})
+		go p.recorder.KeepCopying(ctx, recording.Ending{MayGoOn: p.mayGrow, IsLive: p.isLive, FedAt: p.fedAt, Announce: p.config.Announce})
 	}
 	if p.config.RecordFor > 0 {
 		go p.recorder.Retain(ctx, p.config.RecordFor)

@@ -1,11 +1,14 @@
 package token
 
 import (
+	"crypto/ed25519"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/golang-jwt/jwt/v5"
 
 	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/control/secret"
@@ -48,5 +51,30 @@ func TestATicketOutlastsItsSecretWhichThenOpensNothing(t *testing.T) {
 		if got := door.ReadTicket(forged, "cup", now); got != (Ticket{}) {
 			t.Errorf("with %s, a ticket reads as %+v", name, got)
 		}
+	}
+}
+
+type oneKey ed25519.PublicKey
+
+func (oneKey) Doubt() error { return nil }
+func (k oneKey) Verify(check func(jwt.Keyfunc) error) error {
+	return check(func(*jwt.Token) (any, error) { return ed25519.PublicKey(k), nil })
+}
+
+func TestASitesExpiredTokenStillMovesAfterARotation(t *testing.T) {
+	private, now := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), time.Now()
+	sign := func(name string) string {
+		claims := jwt.MapClaims{"action": "watch", "broadcast": "cup", "sub": name, "exp": now.Add(time.Minute).Unix()}
+		return testkit.Must(jwt.NewWithClaims(jwt.SigningMethodEdDSA, claims).SignedString(private))
+	}
+	door := Verifier{Ring: testkit.Must(secret.Parse(secret.Generate())), Seals: oneSeal("the fleet's"), Issuer: Issuer{Keys: oneKey(private.Public().(ed25519.PublicKey))}}
+	issued := testkit.Must(door.SignTicket(Ticket{Broadcast: "cup", Edge: "a", Holder: holderOf(sign("ann"), "ann")}, Ticket{}, now))
+	door.Ring = testkit.Must(secret.Parse(secret.Generate()))
+	moves := func(name string, after time.Duration) bool {
+		_, _, err := door.CheckViewer(sign(name), door.ReadTicket(issued, "cup", now.Add(after)), "cup", now.Add(after))
+		return err == nil
+	}
+	if own, other, late := moves("ann", time.Hour), moves("bob", time.Hour), moves("ann", moveGrace+time.Hour); !own || other || late {
+		t.Errorf("the ticket's own token moves: %v, another: %v, and its own after the grace: %v", own, other, late)
 	}
 }

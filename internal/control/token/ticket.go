@@ -42,6 +42,8 @@ type Ticket struct {
 
 	justTried bool // it was read within retryAfter of its issue
 	brief     bool // it was read within briefStay of its issue
+
+	sealedFor signal.Holder // in place of Holder, if it has outlasted its secret
 }
 
 // clientIDSize, in bytes, is too long for anyone to find a second certificate with the same id.
@@ -112,7 +114,7 @@ func (v Verifier) SignTicket(ticket, last Ticket, now time.Time) (string, error)
 
 // ReadTicket returns the ticket, or the zero Ticket unless it is good for the broadcast and its holder is not revoked.
 //
-// One whose secret has been removed counts by its seal. It then vouches for no token, since that may have been forged with the same secret.
+// One whose secret has been removed counts by its seal. It then vouches only for a site's own token, which that secret cannot have forged.
 func (v Verifier) ReadTicket(text, broadcast string, now time.Time) Ticket {
 	var claims ticketClaims
 	if text == "" {
@@ -123,7 +125,7 @@ func (v Verifier) ReadTicket(text, broadcast string, now time.Time) Ticket {
 		return Ticket{}
 	}
 	if !inForce {
-		claims.Holder = signal.Holder{}
+		claims.Holder, claims.sealedFor = signal.Holder{}, claims.Holder
 	}
 	claims.brief = claims.ExpiresAt.Sub(now) > TicketLife-briefStay
 	claims.justTried = claims.ExpiresAt.Sub(now) > TicketLife-retryAfter
@@ -145,6 +147,9 @@ func (v Verifier) InGrace(token string, now time.Time) string {
 // A viewer whose ticket was issued on this very token may move for a while after the token has expired.
 // One with a ticket of its own holder's is Returning.
 func (v Verifier) CheckViewer(token string, ticket Ticket, broadcast string, now time.Time) (Scope, signal.Holder, error) {
+	if ticket.sealedFor.Token != "" && signedPublicly(token) {
+		ticket.Holder = ticket.sealedFor
+	}
 	var grace time.Duration
 	if ticket.Holder.Token == fingerprint(token) {
 		grace = moveGrace // the ticket also shows that the token's start has passed

@@ -14,6 +14,8 @@ const (
 	maxLayerWait = 2 * maxTrackLag
 	// maxStartWait is how long a stream's first rendition waits for the others before it is offered without them.
 	maxStartWait = 4 * slotLength
+	// maxPictureWait is how long audio waits for the first picture of a sender that has offered video. It outlasts the groups that the tree keeps.
+	maxPictureWait = 15 * media.Second
 	// minRestartSkip covers the default trail. A trail that this sender states says nothing of one on the other side of a split.
 	minRestartSkip = 28 * media.Second / 10
 )
@@ -50,10 +52,15 @@ func (s *Stream) Offers() (offers []Offer) {
 			return nil
 		}
 	}
-	if len(offers) > 0 && !offers[0].Rendition.IsVideo() && !s.AudioOnly() {
+	if len(offers) > 0 && !offers[0].Rendition.IsVideo() && (!s.AudioOnly() || s.awaitsPicture()) {
 		return nil
 	}
 	return offers
+}
+
+// awaitsPicture reports whether the sender has offered video, and its first keyframe may still come.
+func (s *Stream) awaitsPicture() bool {
+	return s.Live() && s.unpicturedFrom != 0 && s.tracks[Opus].newest-s.unpicturedFrom < maxPictureWait
 }
 
 // AudioOnly reports whether the stream has no video.

@@ -51,6 +51,8 @@ type Stream struct {
 	endedAt      mono.Time            // zero while it has a sender
 	missed       bool                 // NoteMissed has been called since the latest frame
 	heardAt      map[string]mono.Time // the other packagers that have lately spoken of it
+
+	unpicturedFrom media.Position // the publication's first audio that came without the video which its sender offered; zero if none has
 }
 
 // NewStream returns a stream that passes each segment to closed once it is whole.
@@ -124,7 +126,7 @@ func (s *Stream) begin(first *media.Frame) {
 	s.finishTracks()
 	s.publication, s.source, s.unsupported = first.Publication, fmt.Sprintf("%08x", first.Publication.Name), nil
 	s.slot, s.slotBytes, s.unreadable, s.firstPicture, s.ahead = 0, 0, nil, 0, 0
-	s.others = OtherSizes{}
+	s.others, s.unpicturedFrom = OtherSizes{}, 0
 	for r := range s.tracks {
 		s.tracks[r].skippedTo = 0
 	}
@@ -150,6 +152,9 @@ func (s *Stream) SecondsAhead() int { return int(s.ahead.Round(time.Second) / ti
 
 // addOpus fills holes with silence. In a player that plays audio samples back to back, the audio would otherwise run ahead of the video.
 func (s *Stream) addOpus(frame *media.Frame) {
+	if frame.Alone && frame.Layers > 0 && s.unpicturedFrom == 0 {
+		s.unpicturedFrom = frame.Position
+	}
 	t := &s.tracks[Opus]
 	if t.cutter != nil && !frame.AfterLoss && frame.Position-t.newest <= maxSilence {
 		for _, silence := range cmaf.OpusInit.Silence(max(t.cutter.held.End(), t.newest+1), frame.Position) {

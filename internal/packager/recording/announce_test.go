@@ -44,3 +44,34 @@ func TestRecordingsThatEndTogetherAreAnnouncedSideBySide(t *testing.T) {
 		time.Sleep(streams * receiverTakes)
 	})
 }
+
+func TestALostSendersSilenceCountsTowardsItsRecordingsEnd(t *testing.T) {
+	for silence, want := range map[time.Duration]time.Duration{0: 20 * time.Second, 30 * time.Second: copyEvery} {
+		synctest.Test(t, func(t *testing.T) {
+			r := testkit.Must(OpenSpool(t.TempDir(), newMemoryStore(t, 1), slog.New(slog.DiscardHandler)))
+			r.sync = noSync
+			defer r.Close()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			id, fedAt, announced := media.StreamID{Broadcast: "cup", Stream: "game"}, time.Now(), make(chan struct{}, 1)
+			go r.KeepCopying(ctx, Ending{
+				MayGoOn: func(media.StreamID, time.Time) bool { return false }, IsLive: func(media.StreamID) bool { return false },
+				FedAt: func(media.StreamID) time.Time { return fedAt },
+				Announce: func(context.Context, Whole) error {
+					announced <- struct{}{}
+					return nil
+				},
+			})
+			for _, segment := range segmentsOf(1, time.Second, 0, 4) {
+				r.Add(id, segment)
+			}
+			time.Sleep(silence + time.Second)
+			r.End(id, true)
+			<-announced
+			synctest.Wait() // for the mark that it leaves on disk
+			if took := time.Since(fedAt) - silence; took < want || took > want+copyEvery+time.Second {
+				t.Errorf("after %v of silence, the announcement takes %v more", silence, took)
+			}
+		})
+	}
+}

@@ -44,8 +44,21 @@ type Ending struct {
 	MayGoOn func(id media.StreamID, since time.Time) bool
 	// IsLive reports whether a stream is known to be, whether or not this packager records it.
 	IsLive func(media.StreamID) bool
+	// FedAt, if set, returns when the packager last had a frame of a stream, or the zero time if it does not know.
+	FedAt func(media.StreamID) time.Time
 	// Announce is repeated until it succeeds, also after a restart.
 	Announce func(context.Context, Whole) error
+}
+
+// hasRested reports whether a folder's sender has had its time to come back. The tree ends the stream of a lost sender long after its last frame,
+// and that time counts. The end itself then needs only a round, in which other packagers copy theirs.
+func (e Ending) hasRested(f *spooled) bool {
+	quiet := time.Since(f.changedAt)
+	if quiet >= hls.EndAfter || e.FedAt == nil {
+		return quiet >= hls.EndAfter
+	}
+	fedAt := e.FedAt(f.id)
+	return !fedAt.IsZero() && time.Since(fedAt) >= hls.EndAfter && quiet >= copyEvery/2 && !e.IsLive(f.id)
 }
 
 // ripe is a recording that is to be announced.
@@ -56,9 +69,9 @@ type ripe struct {
 }
 
 // conclude returns a recording that has become whole, until it has been announced. Long after that, it clears the folder.
-func (r *Recorder) conclude(ctx context.Context, f *spooled, mayGoOn func(media.StreamID, time.Time) bool) (*ripe, error) {
+func (r *Recorder) conclude(ctx context.Context, f *spooled, ending Ending) (*ripe, error) {
 	quiet := time.Since(f.changedAt)
-	if quiet < hls.EndAfter && !r.spool.isLeaving() || r.isWritten(f.id) || f.awaitsLatecomers() || mayGoOn(f.id, f.changedAt) {
+	if r.isWritten(f.id) || !ending.hasRested(f) && !r.spool.isLeaving() || f.awaitsLatecomers() || ending.MayGoOn(f.id, f.changedAt) {
 		return nil, nil
 	}
 	isOld := f.announced() && quiet > rememberFor

@@ -436,7 +436,7 @@ func (r *Recorder) Close() {
 		if r.writers.Wait(); r.spool != nil { // the spool may not outlast the process
 			ctx, cancel := context.WithTimeout(context.Background(), closeWithin)
 			defer cancel()
-			r.copyAll(ctx, func(media.StreamID, time.Time) bool { return true })
+			r.copyAll(ctx, Ending{MayGoOn: func(media.StreamID, time.Time) bool { return true }})
 		}
 		r.dir.release()
 		close(done)

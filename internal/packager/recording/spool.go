@@ -70,12 +70,12 @@ type spooled struct {
 func (r *Recorder) KeepCopying(ctx context.Context, ending Ending) {
 	go r.adoptOrphans(ctx, ending)
 	for r.spool.awaitRound(ctx) {
-		r.announce(ctx, r.copyAll(ctx, ending.MayGoOn), ending.Announce)
+		r.announce(ctx, r.copyAll(ctx, ending), ending.Announce)
 	}
 }
 
 // copyAll does one round.
-func (r *Recorder) copyAll(ctx context.Context, mayGoOn func(media.StreamID, time.Time) bool) (wholes []ripe) {
+func (r *Recorder) copyAll(ctx context.Context, ending Ending) (wholes []ripe) {
 	s := r.spool
 	s.copying.Lock()
 	defer s.copying.Unlock()
@@ -98,7 +98,7 @@ func (r *Recorder) copyAll(ctx context.Context, mayGoOn func(media.StreamID, tim
 			left, err := r.copyFolder(ctx, f)
 			var whole *ripe
 			if err == nil {
-				whole, err = r.conclude(ctx, f, mayGoOn)
+				whole, err = r.conclude(ctx, f, ending)
 			}
 			owed := (err != nil || !r.isWritten(id)) && (!f.announced() || f.awaitsLatecomers())
 			r.mu.Lock()
