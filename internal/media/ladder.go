@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// Sizes that differ by under one part in sameSize count as one, since encoders and conversions round a picture's sides differently.
+const sameSize = 16
+
 // Rung describes one video layer of a publication, whether or not it is being sent at the moment.
 type Rung struct {
 	Codec        Codec
@@ -18,12 +21,13 @@ type Rung struct {
 // A layer is no lower than it is among those of its codec, where any that have not been seen are taken to be below it.
 // Nor is it lower than its size is among all codecs. Of more than MaxLayers sizes, the lowest, the middle and the highest count.
 func Ranks(ladder []Rung) []int {
-	var sizes []int
-	for _, rung := range ladder {
-		sizes = append(sizes, rung.Pixels)
+	var sizes []int // the most pixels that count as each
+	for _, rung := range slices.SortedFunc(slices.Values(ladder), func(a, b Rung) int { return cmp.Compare(a.Pixels, b.Pixels) }) {
+		if len(sizes) == 0 || rung.Pixels > sizes[len(sizes)-1] {
+			sizes = append(sizes, rung.Pixels+rung.Pixels/sameSize)
+		}
 	}
-	slices.Sort(sizes)
-	if sizes = slices.Compact(sizes); len(sizes) > MaxLayers {
+	if len(sizes) > MaxLayers {
 		sizes = []int{sizes[0], sizes[len(sizes)/2], sizes[len(sizes)-1]}
 	}
 	ranks := make([]int, len(ladder))

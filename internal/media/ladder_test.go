@@ -15,6 +15,7 @@ func TestALayersRankIsItsPlaceInTheWholePublication(t *testing.T) {
 		"with one unseen":     {[]Rung{{H264, 180, 0, 3}, {H264, 720, 0, 3}}, []int{1, 2}},
 		"the top in AV1 too":  {[]Rung{{H264, 180, 0, 3}, {H264, 360, 0, 3}, {H264, 720, 0, 3}, {AV1, 720, 0, 1}}, []int{0, 1, 2, 2}},
 		"the bottom in H.264": {[]Rung{{H264, 180, 0, 1}, {AV1, 360, 0, 2}, {AV1, 720, 0, 2}}, []int{0, 1, 2}},
+		"almost of one size":  {[]Rung{{H265, 848 * 480, 0, 1}, {H264, 854 * 480, 0, 1}}, []int{0, 0}},
 		"six sizes":           {[]Rung{{H264, 180, 0, 3}, {H264, 360, 0, 3}, {H264, 720, 0, 3}, {AV1, 270, 0, 3}, {AV1, 540, 0, 3}, {AV1, 1080, 0, 3}}, []int{0, 1, 2, 1, 1, 2}},
 	} {
 		if got := Ranks(c.ladder); !slices.Equal(got, c.want) {

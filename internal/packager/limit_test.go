@@ -41,3 +41,16 @@ func TestALimitCountsTheLayersOfACodecThatHLSDoesNotCarry(t *testing.T) {
 		}
 	})
 }
+
+// A gateway's H.264 follows the HEVC beside it, so for a moment it is the larger.
+func TestAnotherCodecThatShrinksFirstDoesNotOutrankThePackagedOne(t *testing.T) {
+	var dropped otherCodecs
+	frame := &media.Frame{Codec: media.H265, Key: true, Publication: media.Publication{Name: 1}}
+	for _, height := range []uint16{720, 360} {
+		frame.Width, frame.Height = height/9*16, height
+		dropped.note(applesStream, frame)
+		if dropped.of(applesStream, frame).Bars([]media.Rung{{Pixels: 1280 * 720}}, 1) {
+			t.Errorf("beside %d lines, the lowest layer's token is barred", height)
+		}
+	}
+}

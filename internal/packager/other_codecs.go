@@ -32,7 +32,8 @@ func (o *otherCodecs) note(id media.StreamID, frame *media.Frame) {
 	if known.publication != frame.Publication.Name {
 		known = droppedLayers{publication: frame.Publication.Name}
 	}
-	known.sizes[frame.Track] = int(frame.Width) * int(frame.Height)
+	// Layers do not shrink at one moment, so each counts with the largest size that it has had.
+	known.sizes[frame.Track] = max(known.sizes[frame.Track], int(frame.Width)*int(frame.Height))
 	o.streams[id] = known
 }
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-Ids: tickets-2, tickets-3, tickets-4, tickets-7, tickets-8 and tickets-13 of 46529776; limits-1 to limits-3 and limits-5 to limits-10, of the first fix
+Ids: tickets-2, tickets-3, tickets-4, tickets-7, tickets-8 and tickets-13 of 46529776; limits-1 to limits-3 and limits-5 to limits-10, of the first fix; posts-1 and posts-2, of the second
 
 Found by: two model testers
 
@@ -19,6 +19,8 @@ A live playlist whose layer was no longer allowed got 403, which players take as
 
 **The other codecs' sizes.** A packager keeps only one codec's layers, and ranked those alone. With three sizes in AV1 and only the largest in H.264, `max_layer` 0 got the largest by HLS and in replays. It now notes the sizes of the keyframes that it drops, and every journal of the take repeats them.
 A viewer with no allowed layer in the packaged codec gets `unsupported-codec`, as at an edge. In a replay with other takes, such a take has no video for it. Takes that 0.8.0 has recorded have no such note, and are ranked as before.
+
+**What a tester found in that.** The H.264 that a gateway makes beside HEVC can be a few pixels wider, and it shrinks 0.4 s after the HEVC does. It then ranked above it, and `max_layer` 0 was refused by HLS. Sizes within a sixteenth now count as one, and a dropped layer counts with the largest size that it has had.
 
 **Limits.** An origin that told each layer's size would also end the guess about unseen layers, and the step that it costs. A live playlist still lists the last segments of the previous sender's layer in that place. A journal does not say how many layers were offered, so a take in which a layer never came is ranked without it.
 
