@@ -24,6 +24,8 @@ Found by: reading, during [an earlier fix](messages-had-no-owner.md). The first 
 
 **Cost.** That first post takes up to 0.8 s longer. If the primary's origin and both keepers go silent together, posts get 503 until gossip has given the keepers up. Keepers of 0.8.0 answer neither call, and are passed over.
 
+A model tester showed that a zone's loss did just that, since both keepers were chosen by name: posts got 503 for 9 to 13 s, where they had for 3.5 (posts-4). The keepers are now in two zones if the fleet has them.
+
 **Limits.** An origin that is cut for longer than that from every node that has the message is another side of a partition, and takes posts as the manual says. So are two origins that are on air at once.
 
 **Tests.** The three in `internal/node/message_overtaken_test.go`.

@@ -32,6 +32,7 @@ const (
 )
 
 // keepersOf names the nodes that keep the latest messages in case all origins stop. The best are in an origin's zone, and not on its machine.
+// The second is in another zone than the first if one there is as fit, since a new sender takes no post until a keeper has answered.
 func keepersOf(view *fleet.View) (names []string) {
 	origins := view.WithRole(fleet.Origin)
 	unfitness := func(member fleet.Member) int {
@@ -45,6 +46,11 @@ func keepersOf(view *fleet.View) (names []string) {
 	}
 	others := slices.DeleteFunc(slices.Clone(view.Alive), func(member fleet.Member) bool { return member.Has(fleet.Origin) || member.Drained })
 	slices.SortFunc(others, func(a, b fleet.Member) int { return cmp.Or(unfitness(a)-unfitness(b), cmp.Compare(a.Name, b.Name)) })
+	if len(others) >= keeperCount {
+		if i := slices.IndexFunc(others, func(m fleet.Member) bool { return m.Zone != others[0].Zone && unfitness(m) == unfitness(others[1]) }); i > 0 {
+			others[1] = others[i]
+		}
+	}
 	for _, member := range others[:min(len(others), keeperCount)] {
 		names = append(names, member.Name)
 	}
