@@ -132,7 +132,7 @@ func (j *judge) layout() {
 		j.warn(wholeFleet, "it runs on one machine's loopback, and is judged as if each node had a machine", "For an event, lay it out as docs/run/fleet.md says.")
 	}
 	if len(j.Releases) > 1 {
-		j.warn(wholeFleet, "it runs several releases", "Finish the upgrade before the event (docs/run/upgrading.md).")
+		j.warn(wholeFleet, "it runs several releases", "Finish the upgrade before the event (docs/run/upgrading.md). Until then its room is not known, and may be far less than --viewers counts.")
 	}
 	for _, loss := range j.ZoneLosses {
 		if loss.Obstacle != "" {
