@@ -64,7 +64,7 @@ func (n *Node) newPackager() (err error) {
 	config := packager.Config{
 		Name: n.plan.Name, Ring: n.ring, Public: n.plan.Public, Record: n.plan.Record, RecordOnly: n.plan.RecordOnly, RecordFor: n.plan.RecordFor, AwaitOrders: true, Log: n.log,
 		Alias: n.self.Alias(), Calls: n.calls, Packagers: func() []fleet.Member { return n.fleet.View().WithRole(fleet.Packager) },
-		Missed: func() []fleet.Member { return n.fleet.View().Missed }, SiteTokens: n.plan.TokenKeys != "",
+		Missed: func() []fleet.Member { return n.fleet.View().Missed },
 	}
 	if bucket.Named(config.Record) {
 		if err := n.recordToBucket(&config); err != nil {

@@ -35,14 +35,14 @@ func signature(key []byte, id media.StreamID, name string) string {
 
 // addresses returns a function that gives the address of one of a stream's files, relative to its playlists.
 func (p *Packager) addresses(request frontdoor.PlaylistRequest) func(name string) string {
-	keyOf := p.keys.signer(request.Query.Get(signingKey))
-	return func(name string) string { return signature(keyOf(name), request.Stream, name) + "/" + name }
+	key := p.keys.named(request.Query.Get(signingKey))
+	return func(name string) string { return signature(key, request.Stream, name) + "/" + name }
 }
 
 // ServeFile implements frontdoor.Packager. A request for the next part is held until that is whole.
 func (p *Packager) ServeFile(w http.ResponseWriter, r *http.Request, id media.StreamID, shown, name string) (err error) {
 	signedWith := func(key []byte) bool { return hmac.Equal([]byte(shown), []byte(signature(key, id, name))) }
-	if !slices.ContainsFunc(p.keys.forFile(name), signedWith) {
+	if !slices.ContainsFunc(p.keys.all(), signedWith) {
 		return signal.Refuse(signal.Forbidden, "the address is not one that a playlist has given")
 	}
 	data, err := hls.MuxedFile(name, func(name string) ([]byte, error) { return p.findFile(r.Context(), id, name) })

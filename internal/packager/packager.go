@@ -32,8 +32,6 @@ type Config struct {
 	Public bool           // viewers need no token
 	FFmpeg ffmpeg.Program // empty to offer no AAC
 	Record string         // the recordings' directory; empty to keep none
-	// SiteTokens says that a site signs tokens with keys of its own.
-	SiteTokens bool
 	// Store, unless it is nil, gets the recordings from that directory, and Announce is told of each that is whole.
 	Store    recording.Store
 	Announce func(context.Context, recording.Whole) error
@@ -106,7 +104,7 @@ func New(config Config) (p *Packager, err error) {
 		config: config, absences: absences{startedAt: time.Now()}, wake: make(chan struct{}, 1), drawing: make(chan struct{}, 1), stop: func() {},
 		encoders: map[media.StreamID]*encoder{}, streams: map[media.StreamID]*stream{}, peers: map[string]*peer{},
 		held:    heldWork{holding: config.AwaitOrders && config.Record != "", begun: make(chan struct{})},
-		endings: newEndings(), others: newOtherRecorders(), keys: keys{ring: config.Ring, public: config.Public, siteTokens: config.SiteTokens},
+		endings: newEndings(), others: newOtherRecorders(), keys: keys{ring: config.Ring, public: config.Public},
 	}
 	if config.Record != "" {
 		if p.recorder, err = recording.OpenSpool(config.Record, config.Store, config.Log); err != nil {

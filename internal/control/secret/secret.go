@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -62,8 +63,8 @@ func (d *derived) name() string { return hex.EncodeToString(d[naming][:8]) }
 type Ring struct {
 	path      string // empty unless the ring was loaded from a file
 	secrets   atomic.Pointer[[]derived]
-	suspended atomic.Pointer[[]string]   // by their names
-	retired   atomic.Pointer[retirement] // the latest
+	suspended atomic.Pointer[[]string]  // by their names
+	retiredAt atomic.Pointer[time.Time] // when one was last removed
 	// inForce and lastRead are the file's secrets as they are written. They belong to Reload.
 	inForce, lastRead []string
 }

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"spillway.example/spillway/internal/media"
 )
 
 func TestTheIndexWaitsForThePictureThatASenderHasOffered(t *testing.T) {
@@ -34,25 +32,4 @@ func TestTheIndexWaitsForThePictureThatASenderHasOffered(t *testing.T) {
 			t.Errorf("with %s, the first index comes after %.2f s, and has %d renditions", name, at, len(p.Offers()))
 		}
 	}
-}
-
-func TestAFilesNameGivesTheTimeOfItsLatestFrames(t *testing.T) {
-	p := newPackager("")
-	p.addAll(sent(1, 2*time.Second, 0, 9))
-	p.finishTracks()
-	check := func(name string, start media.Position) {
-		if off := TimeOfFile(name).Sub(Time(start)); off.Abs() > slotLength.Duration() {
-			t.Errorf("the time of %s is %v off", name, off)
-		}
-	}
-	for _, s := range p.closed {
-		for _, name := range []string{s.Name, s.parts[0].name, "cut-1-2-" + s.Name, p.closed[0].Name + joint + s.Init.Name + joint + s.Name} {
-			check(name, s.Start)
-		}
-		if !TimeOfFile(s.Init.Name).IsZero() {
-			t.Errorf("%s has a time", s.Init.Name)
-		}
-	}
-	check("opus-0000000b-at162000000000000-first3.m4s", 162000000000000)
-	check("aac-0000000b-quiet90000-900000000.m4s", 162000000000000)
 }

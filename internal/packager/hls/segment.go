@@ -7,10 +7,7 @@
 package hls
 
 import (
-	"regexp"
-	"strconv"
 	"strings"
-	"time"
 
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/packager/cmaf"
@@ -122,25 +119,6 @@ func IsPart(name string) bool { return strings.HasPrefix(name, partPrefix) }
 
 // IsCutShort reports whether a segment's name says that its run ended in it.
 func IsCutShort(name string) bool { return strings.Contains(name, "-first") }
-
-// cutterName matches the beginning of the names that a cutter gives, up to a position or a segment's number.
-var cutterName = regexp.MustCompile(`(` + partPrefix + `)?(?:video\d|opus|aac)-[0-9a-f]+-(?:quiet\d+-)?(at)?(\d+)`)
-
-// TimeOfFile returns about when the latest of the segments and parts in a file's name begins. Each earlier publication makes a segment's a slot later.
-// It is the zero time for a file that has no frame of a sender's.
-func TimeOfFile(name string) (latest time.Time) {
-	for _, fields := range cutterName.FindAllStringSubmatch(name, -1) {
-		number, _ := strconv.ParseInt(fields[3], 10, 64) // no file has one that does not fit
-		position := media.Position(number)
-		if fields[1] == "" && fields[2] == "" {
-			position *= slotLength
-		}
-		if at := Time(position); at.After(latest) {
-			latest = at
-		}
-	}
-	return latest
-}
 
 // part is a piece of a segment that can be fetched before the segment is closed.
 type part struct {
