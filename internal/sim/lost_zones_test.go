@@ -28,8 +28,7 @@ func init() {
 	schedules["zone-is-cut-off-with-the-only-sender"] = schedule{func(w *world) { zoneIsCutOffWithTheOnlySender(w, false) }, 12}
 	schedules["zone-is-cut-off-with-the-only-sender-unflagged"] = schedule{func(w *world) { zoneIsCutOffWithTheOnlySender(w, true) }, 6}
 	schedules["zone-is-cut-off-and-lost"] = schedule{zoneIsCutOffAndLost, 12}
-	schedules["zone-is-lost-with-the-only-sender"] = schedule{func(w *world) { zoneIsLostWithTheOnlySender(w, isStock) }, 6}
-	provoke("a-lost-sender-makes-edges-seem-busy", func(w *world) { zoneIsLostWithTheOnlySender(w, func(*watcher) bool { return true }) }, `told "busy"`, 100)
+	schedules["zone-is-lost-with-the-only-sender"] = schedule{zoneIsLostWithTheOnlySender, 12}
 }
 
 // zoneLossGap is the longest that the loss of its zone may stop a viewer's video.
@@ -253,7 +252,7 @@ func zoneIsCutOffAndLost(w *world) {
 }
 
 // zoneIsLostWithTheOnlySender has another sender begin some time after the loss. The backups have waited for that.
-func zoneIsLostWithTheOnlySender(w *world, judged func(*watcher) bool) {
+func zoneIsLostWithTheOnlySender(w *world) {
 	w.startZones().leave()
 	crowd := w.seatIn(1, 9)
 	time.Sleep(3 * time.Second)
@@ -265,7 +264,6 @@ func zoneIsLostWithTheOnlySender(w *world, judged func(*watcher) bool) {
 	w.publish("?origin=origin-2&priority=3&encoder=own") // the last one may still seem to be on air
 	time.Sleep(8 * time.Second)
 	w.expectGaps(crowd, began, w.skipped+resumeWithin, forever)
-	w.viewers = crowd.where(judged)
 }
 
 // zoneIsCutFromOneOther cuts the first zone from the second, and not from the third. Nobody moves.

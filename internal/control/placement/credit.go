@@ -79,6 +79,12 @@ func (a *account) usableBy(offer *Offer) mono.Time {
 	return a.usableAt.Add(-time.Duration(min(moverOverdraft/a.credit.Rate, longestOverdraft.Seconds()) * float64(time.Second)))
 }
 
+// holdsOffersSince reports whether the node has had offers under way since some time, and has answered none, without having said that it is short.
+// It may be waiting for their stream, so nothing shows that viewers come too fast.
+func (a *account) holdsOffersSince(at mono.Time) bool {
+	return a.underWay > 0 && !a.credit.Scarce && !slices.ContainsFunc(a.last[:], func(last lastAnswer) bool { return last.at >= at })
+}
+
 // lacksRoom reports whether the node's last word was that it has no seat for the offer.
 func (e *entry) lacksRoom(offer *Offer) bool {
 	needs := offer.known.needs

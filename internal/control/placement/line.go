@@ -31,6 +31,7 @@ const (
 
 var (
 	errLineTooLong = &signal.Refusal{Reason: signal.Queued, Limit: signal.Joins, Detail: "viewers come faster than the edges admit them"}
+	errUnanswered  = signal.Refuse(signal.Unavailable, "the edge has yet to answer the offers before this one")
 	errNoReply     = errors.New("the node has not answered the offers before this one")
 )
 
@@ -179,6 +180,8 @@ func (e *entry) serveLine(now mono.Time) (next mono.Time) {
 		// An offer for which there is no place is refused only by an answer that is newer than it.
 		case now < heldUntil && hold.refusal != nil && (now >= deadline || ahead[kind] >= hold.Places && e.last[kind].at >= w.offer.Came):
 			w.turn <- hold.refusal
+		case now >= deadline && e.holdsOffersSince(w.offer.Came):
+			w.turn <- errUnanswered
 		case now >= deadline, left == longestLine:
 			w.turn <- errLineTooLong
 		default:
