@@ -33,7 +33,11 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 		replaced = e.roster.find(request.Replaces)
 	}
 	played := request.Moved || replaced != nil && replaced.seating.played.Load()
-	price := overload.Rate(e.Needs(request))
+	var held []int
+	if replaced == nil {
+		held = e.linesToHold(request)
+	}
+	price := e.priceOfOffer(request, held)
 	checkRoom := func() error {
 		if replaced != nil && replaced.seating.seated.Load() { // it needs no seat of its own
 			return e.outOfService(false)
@@ -76,6 +80,11 @@ func (e *Edge) admit(request signal.WatchRequest, kind grantKind) (signal.Grant,
 		e.movers.Add(1)
 	}
 	v := newViewer(e, request, offered)
+	for _, line := range held {
+		if v.sender.Hold(line); !slices.Contains(keyless, request.Streams[line].Stream) {
+			keyless = append(keyless, request.Streams[line].Stream)
+		}
+	}
 	v.entry.serial = e.serials.next()
 	v.entry.join.Store(join)
 	v.visit.Visit = audience.NewVisit(v, identify(request, offered.Remote.Fingerprint), audience.History{})

@@ -7,7 +7,25 @@ import (
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/sender"
+	"spillway.example/spillway/internal/media"
 )
+
+// linesToHold returns the lines of a mover's offer that must not take room from the streams that it, or any other mover, was playing.
+// They are the live ones that it has never played, as when its last edge had no room for them. An edge that could take as many again as it has holds none.
+func (e *Edge) linesToHold(request signal.WatchRequest) (held []int) {
+	if !request.Moved || !request.Open || !slices.ContainsFunc(request.Streams, func(s signal.Subscription) bool { return s.After != nil }) {
+		return nil
+	}
+	for i, wanted := range request.Streams {
+		if wanted.After == nil && e.Live(media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream}) != nil {
+			held = append(held, i)
+		}
+	}
+	if seated := e.roster.seated(); held == nil || e.shortWith(seated, seated.Viewers, true, e.priceOfOffer(request, nil)) == nil {
+		return nil
+	}
+	return held
+}
 
 // Choose changes what a viewer wants on its lines, or adds some, and returns how many it then has.
 func (e *Edge) Choose(ctx context.Context, session string, choice signal.Choice) (lines int, err error) {

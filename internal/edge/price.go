@@ -2,6 +2,7 @@ package edge
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -41,16 +42,20 @@ func (e *Edge) priceOf(wanted part) (price overload.Rate) {
 }
 
 // Needs returns the price of an offer, without parsing it.
-func (e *Edge) Needs(request signal.WatchRequest) signal.Rate {
+func (e *Edge) Needs(request signal.WatchRequest) signal.Rate { return signal.Rate(e.priceOfOffer(request, nil)) }
+
+// priceOfOffer leaves out the lines that are to be held.
+func (e *Edge) priceOfOffer(request signal.WatchRequest, held []int) overload.Rate {
 	video, audio := offer.CountLines(&request)
-	return signal.Rate(e.priceWith(request, video, audio))
+	return e.priceWith(request, video, audio, held)
 }
 
-// priceWith returns the price of a request whose offer has so many video and audio lines.
-func (e *Edge) priceWith(request signal.WatchRequest, video, audio int) (price overload.Rate) {
+// priceWith returns the price of a request whose offer has so many video and audio lines, without those that are held.
+func (e *Edge) priceWith(request signal.WatchRequest, video, audio int, held []int) (price overload.Rate) {
 	for i, wanted := range request.Streams {
-		id := media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream}
-		price = price.Plus(e.priceOf(part{id, i < video, i < audio && !wanted.Muted}))
+		if id := (media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream}); !slices.Contains(held, i) {
+			price = price.Plus(e.priceOf(part{id, i < video, i < audio && !wanted.Muted}))
+		}
 	}
 	return e.control.senders.Tariff.Session(price)
 }

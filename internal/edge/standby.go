@@ -131,7 +131,13 @@ func (s standby) room(m backup.Migration) error {
 	case e.HoldsSeat(m.Overlap.Partner):
 		return e.outOfService(true)
 	}
-	price := e.priceWith(s.viewing.Request, len(s.viewing.Offer.Video), len(s.viewing.Offer.Audio))
+	var held []int
+	for i, line := range m.Streams {
+		if line.Held {
+			held = append(held, i)
+		}
+	}
+	price := e.priceWith(s.viewing.Request, len(s.viewing.Offer.Video), len(s.viewing.Offer.Audio), held)
 	if err := e.roomForMigration(price); err != nil || !s.viewing.Offer.Overlaps {
 		return err
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/client/viewer"
@@ -8,7 +9,11 @@ import (
 )
 
 func init() {
-	provoke("a-held-line-costs-a-mover-its-stream", edgeWithHeldLinesDies, `lost the stream that it had`, 10)
+	schedules["held-lines-migrate"] = schedule{edgeWithHeldLinesDies, 2}
+	schedules["held-lines-ask-again"] = schedule{func(w *world) {
+		w.noMigration = true
+		edgeWithHeldLinesDies(w)
+	}, 2}
 }
 
 // edgeWithHeldLinesDies kills an edge many of whose viewers wait for room for a second stream. The others have room for all their first ones.
@@ -25,5 +30,8 @@ func edgeWithHeldLinesDies(w *world) {
 	w.kill(w.edges[0])
 	time.Sleep(3 * resumeWithin)
 	w.expect(adders, 0, "lost the stream that it had", func(v *watcher) bool { return !v.watchesAt(now()) })
+	stayers := adders[:len(adders)/2]
+	w.leave(crowd.where(func(v *watcher) bool { return !slices.Contains(stayers, v) }))
+	w.waitOut(stayers, resumeWithin, "lacks the added stream although there is room", func(v *watcher) bool { return !v.playsOther(1) })
 	w.viewers = nil // the refusals that go with it are not judged
 }

@@ -1,6 +1,6 @@
 # A line that waits for room costs its viewer every stream at a failover
 
-State: open
+State: fixed
 
 Ids: terms-4 of 81286ced
 
@@ -11,6 +11,14 @@ Ten viewers have no picture at all from then on, and hear `full` again and again
 
 **Cause.** `Sender.Snapshot` does not carry a line's hold, so a backup opens it without asking, and the first sessions take all the room. The rest make an offer that names both streams, and an edge grants an offer whole or not at all.
 
-**Not tried.** Carrying the hold in the snapshot, and granting a mover's offer with the lines held that it has not played.
+**Fix.** A line that its viewer was not playing takes no room from the streams that movers were playing. Both ways of moving end in `Sender.Hold`, which keeps it closed for 5 s and then until there is room.
 
-**Test.** `TestKnownIssues/a-held-line-costs-a-mover-its-stream` is expected to fail. It failed 4 seeds of 4, and none without the added stream.
+- The snapshot says which lines wait for room. A backup holds them, and leaves them out of the session's price.
+- A mover's offer is granted with the live streams held for which it has no `after=`, and the answer lists them as keyless. An edge that could take as many viewers again holds none.
+
+The snapshot alone mended migrations. With migration off, 3 or 4 viewers of 32 still lost their stream in 4 seeds of 4.
+
+**Cost.** The added stream opens 5 s after a move at the earliest, unless its viewer drops another for it. So does one that was added just before its viewer reconnected to an edge that is over half full.
+A backup of 46529776 ignores the hold. A door still chooses among edges by the price of the whole offer. The first case was not run again on real processes.
+
+**Tests.** The schedules `held-lines-migrate` and `held-lines-ask-again`, and `TestAMoversHeldLineLetsTheOtherMoversGoFirst`.

@@ -1,6 +1,11 @@
 package sender
 
 import (
+	"cmp"
+	"time"
+
+	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge/overload"
 )
 
@@ -23,6 +28,12 @@ const swapSlack = 1.1
 // longestTurn is for how many plans a line that has its room waits for the ledger, which is about 1.5 s.
 // An edge can stay overbooked for good. If the line is then too much, it is the newest viewers who lose their seats.
 const longestTurn = 10
+
+// moversFirstFor is how long a line that had no room at its last edge asks for none at this one.
+// By then the other viewers of a failed edge have come, and the streams that they were playing go first.
+const moversFirstFor = 5 * time.Second
+
+var errMoversFirst = &signal.Refusal{Reason: signal.Queued, Limit: signal.Joins, Detail: "the session has just moved, and the edge first seats the others that are moving"}
 
 // holds is what a session keeps for its held lines.
 type holds struct {
@@ -52,6 +63,13 @@ func (tx *Sender) want(s *stream, hidden, dropped bool) {
 		s.hold = max(s.hold, awaitsTurn)
 	}
 	s.suspend(hidden, dropped)
+}
+
+// Hold keeps a mover's line closed until the other movers have come, and the edge has room for it. Call it between Init and Open.
+func (tx *Sender) Hold(line int) {
+	s := &tx.streams[line]
+	s.hold, tx.holds.refusal = awaitsRoom, errMoversFirst
+	s.suspend(s.hidden, s.dropped)
 }
 
 // lineRate returns what a line takes so many steps below the layer that it wants, and false if that is not known.
@@ -105,13 +123,22 @@ func (tx *Sender) mayOpen(s *stream) bool {
 	return known
 }
 
+// yieldsToMovers reports whether lines without room must not ask for any yet. They may at once if the viewer has dropped others for them.
+func (tx *Sender) yieldsToMovers(now mono.Time) bool {
+	return tx.arrival.Moved && now.Sub(tx.arrival.At) < moversFirstFor && tx.holds.freed.Bits == 0
+}
+
 // openHeld opens the held lines for which the edge has room now, and reports whether that has changed the viewer's demand.
-func (tx *Sender) openHeld() (changed bool) {
+func (tx *Sender) openHeld(now mono.Time) (changed bool) {
 	var refusal error
 	waits := false
 	for i := 0; i < len(tx.streams) && !tx.holds.withheld; i++ {
 		s := &tx.streams[i]
 		if s.hold == unheld {
+			continue
+		}
+		if s.hold == awaitsRoom && tx.yieldsToMovers(now) {
+			refusal = cmp.Or(refusal, tx.holds.refusal)
 			continue
 		}
 		lowest, known := tx.lineRate(s, overload.Bottom)

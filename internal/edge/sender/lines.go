@@ -136,7 +136,7 @@ func (tx *Sender) Choose(choice signal.Choice) (Change, error) {
 	}
 	tx.Follow()
 	tx.bookLayers(booked)
-	tx.openHeld()
+	tx.openHeld(mono.Now())
 	tx.demand.restate(tx.streams)
 	return change, tx.holds.refusal
 }

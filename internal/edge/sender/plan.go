@@ -79,7 +79,7 @@ type Planned struct {
 
 // Plan aims every stream at the layer that the viewer wants, its link takes and the edge can afford.
 func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
-	if tx.openHeld() {
+	if tx.openHeld(now) {
 		tx.demand.restate(tx.streams)
 	}
 	m, main, lowered, sound := &tx.shard.menu, tx.main(), tx.demand.lowered(), 0

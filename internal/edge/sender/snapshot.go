@@ -39,7 +39,7 @@ func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.S
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers(), Carried: max(s.rank, 0) + 1, VideoRests: s.videoRests, VideoJumps: s.videoJumps}
-		stream.Height, stream.Paused, stream.Dropped = s.height, s.hidden, s.dropped
+		stream.Height, stream.Paused, stream.Dropped, stream.Held = s.height, s.hidden, s.dropped, s.hold == awaitsRoom
 		if limits.Blind {
 			stream.Carried = s.carried
 		}
@@ -116,7 +116,9 @@ func (tx *Sender) Restore(m backup.Migration) {
 		stream.frames = cache.MigratedCursor(m.StoppedAt, &tx.shared.Source.Store, stream.id, was.Place, m.HandedOver)
 		stream.frames.SetDecoder(decoder)
 		stream.height = was.Height
-		stream.suspend(was.Paused, was.Dropped)
+		if stream.suspend(was.Paused, was.Dropped); was.Held {
+			tx.Hold(i)
+		}
 		stream.videoRests, stream.videoJumps = was.VideoRests, jumpsAfter(m, was.VideoRests, was.VideoJumps)
 		stream.video.Continue(was.Video, trackJump(m, was.VideoRests))
 		stream.protection.next = uint16(stream.video.Numbers().Next)

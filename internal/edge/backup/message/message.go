@@ -288,4 +288,6 @@ type Stream struct {
 	Name            string `codec:",omitempty"`
 	Height          int    `codec:",omitempty"`
 	Paused, Dropped bool   `codec:",omitempty"`
+
+	Held bool `codec:",omitempty"` // the line waits for room
 }
