@@ -2,7 +2,7 @@
 
 State: partly fixed
 
-Ids: K18 of 46529776
+Ids: K18
 
 Found by: a model tester, in 6 of 40 seeds
 
