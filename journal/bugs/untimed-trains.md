@@ -20,7 +20,8 @@ and is the likely reason why some runs froze up to 86 viewers at one keyframe. S
 
 **What remains.** On busy cores, none of 24 runs of the scenario's first 11 s refused anybody, but four set a limit. In three of those one or two lone trains had waited for longer than the links' scatter explains.
 Of four whole runs, one set a limit at 50 viewers and refused 79, most as a `rush`. That one was not traced; the rules for a crowd's requests are the likely cause. Another missed the floor on clean viewers.
-Asking for more timed trains before a burst counts was not tried: a small path that is really full times few as well.
+We tried asking for three timed trains before a burst counts, among links that scatter by 5 ms or more, in the controller's model with 30 to 100 viewers on jittery links. It found narrow paths as often as before.
+But that model set no false limit with or without it, in 420 runs of each, so nothing showed that it helps, and it was left out.
 
 **Tests.** `TestACrowdWhoseTrainsArriveUntimedIsNoSilence` and `TestAWaitThatAViewersOwnLinkExplainsOutrunsNoPath` in `edge/overload`. Each fails without its fix.
 `TestOneViewersLongerWaitOutrunsNoPathEither` is expected to fail.
