@@ -21,4 +21,7 @@ The snapshot alone mended migrations. With migration off, 3 or 4 viewers of 32 s
 **Cost.** The added stream opens 5 s after a move at the earliest, unless its viewer drops another for it. So does one that was added just before its viewer reconnected to an edge that is over half full.
 A backup of 46529776 ignores the hold. A door still chooses among edges by the price of the whole offer. The first case was not run again on real processes.
 
+**With other values.** The first case's figures were simulated with a kill and a drain, with migration on and off. Nobody lost a stream in 15 runs of 16.
+In one drain three viewers heard `full`, from edges that used 80 to 95% of their paths. An added stream that is playing keeps its room, and does not give way to another viewer's only one.
+
 **Tests.** The schedules `held-lines-migrate` and `held-lines-ask-again`, and `TestAMoversHeldLineLetsTheOtherMoversGoFirst`.
