@@ -42,7 +42,9 @@ func (e *Edge) priceOf(wanted part) (price overload.Rate) {
 }
 
 // Needs returns the price of an offer, without parsing it.
-func (e *Edge) Needs(request signal.WatchRequest) signal.Rate { return signal.Rate(e.priceOfOffer(request, nil)) }
+func (e *Edge) Needs(request signal.WatchRequest) signal.Rate {
+	return signal.Rate(e.priceOfOffer(request, nil))
+}
 
 // priceOfOffer leaves out the lines that are to be held.
 func (e *Edge) priceOfOffer(request signal.WatchRequest, held []int) overload.Rate {

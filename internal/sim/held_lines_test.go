@@ -14,24 +14,33 @@ func init() {
 		w.noMigration = true
 		edgeWithHeldLinesDies(w)
 	}, 2}
+	provoke("an-added-stream-takes-a-movers-room", func(w *world) { w.killEdgeOfAdders(108, 1) }, `lost the stream that it had`, 20)
 }
 
-// edgeWithHeldLinesDies kills an edge many of whose viewers wait for room for a second stream. The others have room for all their first ones.
+// edgeWithHeldLinesDies leaves room for all that was playing, and for few of the streams that were waiting. Those open once others have left.
 func edgeWithHeldLinesDies(w *world) {
+	crowd, adders := w.killEdgeOfAdders(60, 6)
+	stayers := adders.where(func(v *watcher) bool { return !v.playsOther(1) })
+	stayers = stayers[:min(len(stayers), 4)]
+	w.leave(crowd.where(func(v *watcher) bool { return !slices.Contains(stayers, v) }))
+	w.waitOut(stayers, resumeWithin, "lacks the added stream although there is room", func(v *watcher) bool { return !v.playsOther(1) })
+}
+
+// killEdgeOfAdders kills an edge whose viewers have added a stream of so many times the bitrate, for which some wait.
+// The other edges have room for everybody's first stream.
+func (w *world) killEdgeOfAdders(viewers int, gain float64) (crowd, adders audience) {
 	l := twoEdges(stream{frameRate: 10, bitrates: [...]int{200_000, 200_000, 200_000}}, 200*time.Millisecond, simnet.Path{Bitrate: 14e6, Queue: 100 * time.Millisecond})
 	l.edges, l.doors, l.maxMbit = 3, 1, 14
 	w.start(l)
-	w.publishAs(cam, "")
-	crowd := w.seatPages(96, false)
+	w.publishAs(cam, "").gain = gain
+	crowd = w.seatPages(viewers, false)
 	time.Sleep(6 * time.Second)
-	adders, _ := crowd.split(w.edges[0])
+	adders, _ = crowd.split(w.edges[0])
 	w.wishWithin(adders, time.Second, viewer.Wish{Stream: streamName}, viewer.Wish{Stream: cam.Stream})
 	time.Sleep(6 * time.Second)
 	w.kill(w.edges[0])
 	time.Sleep(3 * resumeWithin)
 	w.expect(adders, 0, "lost the stream that it had", func(v *watcher) bool { return !v.watchesAt(now()) })
-	stayers := adders[:len(adders)/2]
-	w.leave(crowd.where(func(v *watcher) bool { return !slices.Contains(stayers, v) }))
-	w.waitOut(stayers, resumeWithin, "lacks the added stream although there is room", func(v *watcher) bool { return !v.playsOther(1) })
 	w.viewers = nil // the refusals that go with it are not judged
+	return crowd, adders
 }

@@ -1,6 +1,6 @@
 # A line that waits for room costs its viewer every stream at a failover
 
-State: fixed
+State: partly fixed
 
 Ids: terms-4 of 81286ced
 
@@ -18,10 +18,15 @@ Ten viewers have no picture at all from then on, and hear `full` again and again
 
 The snapshot alone mended migrations. With migration off, 3 or 4 viewers of 32 still lost their stream in 4 seeds of 4.
 
+Held lines that opened together then overfilled an edge, in 1 seed of 80, and it shed viewers. A line that opened in a plan was counted only at the next sample, so several took the same room. It is now counted at once.
+
 **Cost.** The added stream opens 5 s after a move at the earliest, unless its viewer drops another for it. So does one that was added just before its viewer reconnected to an edge that is over half full.
 A backup of 46529776 ignores the hold. A door still chooses among edges by the price of the whole offer. The first case was not run again on real processes.
 
 **With other values.** The first case's figures were simulated with a kill and a drain, with migration on and off. Nobody lost a stream in 15 runs of 16.
-In one drain three viewers heard `full`, from edges that used 80 to 95% of their paths. An added stream that is playing keeps its room, and does not give way to another viewer's only one.
+In one drain three viewers heard `full`, from edges that used 80 to 95% of their paths.
+
+**What is left.** An added stream that is playing keeps its room, and does not give way to another viewer's only one. The first form of the schedule had 96 viewers, whose playing streams just filled the other edges, and it still failed 3 runs of 80 for that reason.
+With 108 viewers it is now the known issue `an-added-stream-takes-a-movers-room`. The schedules that must pass have 60 viewers and a thick added stream, as the first case had.
 
 **Tests.** The schedules `held-lines-migrate` and `held-lines-ask-again`, and `TestAMoversHeldLineLetsTheOtherMoversGoFirst`.

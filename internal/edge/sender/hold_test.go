@@ -43,7 +43,9 @@ func TestALineWithoutRoomIsRefusedAloneAndOpensOnceThereIsSome(t *testing.T) {
 		}
 	}
 	*room = nil
-	tx.Plan(mono.Start.Add(3*time.Second), Limits{})
+	if !tx.Plan(mono.Start.Add(3*time.Second), Limits{}).Repriced {
+		t.Error("the edge is not told that the room is taken")
+	}
 	if _, err := tx.Choose(choice); err != nil || tx.streams[1].paused || tx.Price().Bits < 1.9*price.Bits {
 		t.Errorf("with room it gave %v, and the price went from %v to %v", err, price, tx.Price())
 	}

@@ -75,11 +75,12 @@ type Planned struct {
 	Idle       bool // nobody sends any of the streams
 	Switched   bool // some stream has changed its layer since the last choice
 	LacksCodec bool // a stream has turned to a codec that the offer did not have
+	Repriced   bool // a held line has been given room, which no other may be given too
 }
 
 // Plan aims every stream at the layer that the viewer wants, its link takes and the edge can afford.
 func (tx *Sender) Plan(now mono.Time, limits Limits) (planned Planned) {
-	if tx.openHeld(now) {
+	if planned.Repriced = tx.openHeld(now); planned.Repriced {
 		tx.demand.restate(tx.streams)
 	}
 	m, main, lowered, sound := &tx.shard.menu, tx.main(), tx.demand.lowered(), 0
