@@ -187,6 +187,12 @@ func (e *Edge) roomForLine(price overload.Rate) error {
 	return nil
 }
 
+// couldDouble reports whether the edge has room for as many movers of some price as it has viewers.
+func (e *Edge) couldDouble(price overload.Rate) bool {
+	seated := e.roster.seated()
+	return e.shortWith(seated, seated.Viewers, true, price) == nil
+}
+
 // closedTo returns why the edge takes no viewer of some price now, whatever its seats.
 func (e *Edge) closedTo(moved bool, price overload.Rate) error {
 	return cmp.Or(e.outOfService(moved), e.shortWith(e.roster.seated(), 0, moved, price))

@@ -101,7 +101,7 @@ func New(config Config) *Edge {
 	e.control.controller.LowersWhenFull, e.control.seatBitrate = config.LowersWhenFull, float64(config.SeatBitrate)
 	e.control.senders = sender.Shared{
 		Source: &e.Source, Tariff: sender.Tariff{LeastCharge: config.Endpoint.LeastCharge(), Exact: config.Bitrate > 0, Unpadded: config.Endpoint.HasRings()}, Stated: e.control.controller.Stated,
-		JoinsWait: config.Joins.Backlogged, BookExtra: e.ledger.bookExtra, BookStart: e.ledger.bookStart, RoomForLine: e.roomForLine,
+		JoinsWait: config.Joins.Backlogged, BookExtra: e.ledger.bookExtra, BookStart: e.ledger.bookStart, RoomForLine: e.roomForLine, CouldDouble: e.couldDouble,
 	}
 	e.control.init(shards)
 	e.standing.init(e.seats)

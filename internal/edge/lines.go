@@ -21,7 +21,7 @@ func (e *Edge) linesToHold(request signal.WatchRequest) (held []int) {
 			held = append(held, i)
 		}
 	}
-	if seated := e.roster.seated(); held == nil || e.shortWith(seated, seated.Viewers, true, e.priceOfOffer(request, nil)) == nil {
+	if held == nil || e.couldDouble(e.priceOfOffer(request, nil)) {
 		return nil
 	}
 	return held

@@ -11,7 +11,7 @@ Ten viewers have no picture at all from then on, and hear `full` again and again
 
 **Cause.** `Sender.Snapshot` does not carry a line's hold, so a backup opens it without asking, and the first sessions take all the room. The rest make an offer that names both streams, and an edge grants an offer whole or not at all.
 
-**Fix.** A line that its viewer was not playing takes no room from the streams that movers were playing. Both ways of moving end in `Sender.Hold`, which keeps it closed for 5 s and then until there is room.
+**Fix.** A line that its viewer was not playing takes no room from the streams that movers were playing. Both ways of moving end in `Sender.Hold`, which keeps it closed for 5 s and then until there is room. It waits only 2 s at an edge that could take as many viewers again, since a hand-over for balance otherwise began the whole wait anew.
 
 - The snapshot says which lines wait for room. A backup holds them, and leaves them out of the session's price.
 - A mover's offer is granted with the live streams held for which it has no `after=`, and the answer lists them as keyless. An edge that could take as many viewers again holds none.
@@ -20,7 +20,7 @@ The snapshot alone mended migrations. With migration off, 3 or 4 viewers of 32 s
 
 Held lines that opened together then overfilled an edge, in 1 seed of 80, and it shed viewers. A line that opened in a plan was counted only at the next sample, so several took the same room. It is now counted at once.
 
-**Cost.** The added stream opens 5 s after a move at the earliest, unless its viewer drops another for it. So does one that was added just before its viewer reconnected to an edge that is over half full.
+**Cost.** The added stream opens 2 to 5 s after a move at the earliest, unless its viewer drops another for it. So does one that was added just before its viewer reconnected to an edge that is over half full.
 A backup of 46529776 ignores the hold. A door still chooses among edges by the price of the whole offer. The first case was not run again on real processes.
 
 **With other values.** The first case's figures were simulated with a kill and a drain, with migration on and off. Nobody lost a stream in 15 runs of 16.

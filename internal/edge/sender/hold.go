@@ -31,7 +31,8 @@ const longestTurn = 10
 
 // moversFirstFor is how long a line that had no room at its last edge asks for none at this one.
 // By then the other viewers of a failed edge have come, and the streams that they were playing go first.
-const moversFirstFor = 5 * time.Second
+// Most have come after moversRush, and from then on it need not wait at an edge that could take as many viewers again.
+const moversFirstFor, moversRush = 5 * time.Second, 2 * time.Second
 
 var errMoversFirst = &signal.Refusal{Reason: signal.Queued, Limit: signal.Joins, Detail: "the session has just moved, and the edge first seats the others that are moving"}
 
@@ -123,9 +124,12 @@ func (tx *Sender) mayOpen(s *stream) bool {
 	return known
 }
 
-// yieldsToMovers reports whether lines without room must not ask for any yet. They may at once if the viewer has dropped others for them.
-func (tx *Sender) yieldsToMovers(now mono.Time) bool {
-	return tx.arrival.Moved && now.Sub(tx.arrival.At) < moversFirstFor && tx.holds.freed.Bits == 0
+// yieldsToMovers reports whether a line without room must not ask for any yet. It may at once if the viewer has dropped others for it.
+func (tx *Sender) yieldsToMovers(now mono.Time, lowest overload.Rate) bool {
+	if since := now.Sub(tx.arrival.At); tx.arrival.Moved && since < moversFirstFor && tx.holds.freed.Bits == 0 {
+		return since < moversRush || !tx.shared.CouldDouble(lowest)
+	}
+	return false
 }
 
 // openHeld opens the held lines for which the edge has room now, and reports whether that has changed the viewer's demand.
@@ -137,11 +141,11 @@ func (tx *Sender) openHeld(now mono.Time) (changed bool) {
 		if s.hold == unheld {
 			continue
 		}
-		if s.hold == awaitsRoom && tx.yieldsToMovers(now) {
+		lowest, known := tx.lineRate(s, overload.Bottom)
+		if s.hold == awaitsRoom && tx.yieldsToMovers(now, lowest) {
 			refusal = cmp.Or(refusal, tx.holds.refusal)
 			continue
 		}
-		lowest, known := tx.lineRate(s, overload.Bottom)
 		if s.unseated() && !known {
 			s.hold = awaitsPrice
 			continue

@@ -52,23 +52,26 @@ func TestALineWithoutRoomIsRefusedAloneAndOpensOnceThereIsSome(t *testing.T) {
 }
 
 func TestAMoversHeldLineLetsTheOtherMoversGoFirst(t *testing.T) {
-	mover := func() *Sender {
+	mover := func(roomy bool) *Sender {
 		tx, room := viewerOfAFullEdge()
 		_, _ = tx.Choose(signal.Choice{Streams: []string{"game", "cam"}})
 		if state := tx.Snapshot(NoCut, Limits{}, 0); state.Streams[0].Held || !state.Late[0].Held {
 			t.Errorf("its backup is told %+v", state)
 		}
 		*room, tx.arrival = nil, Arrival{At: mono.Now(), Moved: true}
+		tx.shared.CouldDouble = func(overload.Rate) bool { return roomy }
 		return tx
 	}
-	tx := mover()
-	for _, after := range []time.Duration{0, moversFirstFor - time.Millisecond, moversFirstFor} {
-		tx.openHeld(tx.arrival.At.Add(after))
-		if waits := after < moversFirstFor; tx.streams[1].paused != waits || (tx.holds.refusal != nil) != waits {
-			t.Errorf("after %v its hold is %d, and it is told %v", after, tx.streams[1].hold, tx.holds.refusal)
+	for roomy, wait := range map[bool]time.Duration{false: moversFirstFor, true: moversRush} {
+		tx := mover(roomy)
+		for _, after := range []time.Duration{0, wait - time.Millisecond, wait} {
+			tx.openHeld(tx.arrival.At.Add(after))
+			if waits := after < wait; tx.streams[1].paused != waits || (tx.holds.refusal != nil) != waits {
+				t.Errorf("after %v of %v its hold is %d, and it is told %v", after, wait, tx.streams[1].hold, tx.holds.refusal)
+			}
 		}
 	}
-	tx = mover()
+	tx := mover(false)
 	if _, err := tx.Choose(signal.Choice{Drop: []bool{true, false}}); err != nil || tx.streams[1].paused {
 		t.Errorf("dropping the first stream for it gave %v", err)
 	}

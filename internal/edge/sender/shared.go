@@ -26,6 +26,8 @@ type Shared struct {
 	BookStart func(overload.Rate) bool
 	// RoomForLine returns why the edge cannot keep the room of another line's lowest layer.
 	RoomForLine func(overload.Rate) error
+	// CouldDouble reports whether the edge has room for as many movers of some price as it has viewers.
+	CouldDouble func(overload.Rate) bool
 
 	decision  atomic.Pointer[overload.Decision]
 	feedback  mailbox.Box[*overload.Feedback]
