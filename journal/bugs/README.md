@@ -8,9 +8,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A line that waits for room costs its viewer every stream at a failover](a-held-line-costs-a-mover-its-stream.md)
 - [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
+- [With 400,000 viewers, too many leave a healthy edge or freeze](breadth-misses-its-limits.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
-- [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
+- [A commentary drifts in HLS at each restart of an AV1 feed](commentary-drifts-beside-held-av1.md)
 - [Edges stay with their last relay while its link is too narrow](edges-stay-with-a-narrow-last-relay.md)
+- [A replay that has ended plays on after its token is revoked](ended-replay-outlasts-its-token.md)
 - [Revoked holders get in while no running node has the list](every-list-is-lost.md)
 - [A failover waits behind an earlier keyframe request](failover-waits-behind-a-request.md)
 - [A far origin delays webhooks](far-origin-delays-webhooks.md)
@@ -19,24 +21,24 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A keyframe that comes within a dead edge's lease is passed over](keyframe-within-a-dead-edges-lease.md)
 - [Video that comes after its audio lengthens a takeover between a gateway's sessions](late-video-lengthens-a-twins-takeover.md)
 - [A recording that is lost with its spool is never announced](lost-spool-is-never-announced.md)
-- [A confirmed message is overtaken at a takeover](message-overtaken-at-a-takeover.md)
 - [A stock client that joins while its edge's feed is late can lose its video for good](newcomer-lost-in-a-late-feed.md)
 - [Without a majority of voters, a sender with a priority is not asked for keyframes](no-majority-no-keyframe.md)
 - [An origin that fails with an open permit stops keyframe requests for 33 s](open-permit-stops-requests.md)
 - [A paused edge's viewers lose more audio than a dead one's](paused-edge-costs-more-audio.md)
 - [A stock Pion viewer can take over 3 s to start on a link that loses much](pion-starts-late-on-a-lossy-link.md)
 - [A stock HLS player stops if the sender changes while a packager is lost](playlist-ends-with-a-lost-packager.md)
+- [A rotation stops the HLS players whose tokens a site has signed](rotation-stops-a-sites-hls.md)
 - [Failures that were seen once, and not traced](seen-once.md)
 - [Viewers skip a trail if their sender restarts as their edge dies](sender-restarts-as-an-edge-dies.md)
 - [A mover waits too long for a keyframe](slow-moves.md)
 - [The picture is slow to return from a long outage behind one address](stalled-connects.md)
 - [An edge that stalls again and again holds its joining stock clients](stuttering-edge-holds-its-joiners.md)
+- [A feed with several HEVC tracks changes its codec on air](two-hevc-tracks-change-codec-on-air.md)
 - [A sender that stops answering checks is asked only once in 32 s](unchecked-sender-is-seldom-asked.md)
 - [One unreadable picture at a layer switch in a hidden tab](unreadable-picture.md)
 - [Three freezes that the known issues listed without a record](unrecorded-freezes.md)
 - [Campaigns of random faults have findings that are not traced](untraced-findings-of-campaigns.md)
 - [A stream in VP8 and AV1 has no HLS](vp8-beside-av1-has-no-hls.md)
-- [A webhook is given up once its stream has 32 later ones](webhook-given-up-for-later-ones.md)
 
 ## Partly fixed
 
@@ -52,9 +54,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One burst of loss in its handshake made a browser leave a healthy edge](burst-in-a-browsers-handshake.md)
 - [A passing burst of the bitrate sent viewers away](burst-sends-viewers-away.md)
 - [A crowd took the picture from those who were watching](collapse.md)
+- [A broadcast's count of viewers strays during a fault](counts-stray-in-a-fault.md)
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
+- [`drain` called a door empty while it relayed viewers](drain-left-relayed-viewers.md)
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
 - [An edge that had lost only the origin that mattered kept its viewers, dark](edge-lost-one-origin.md)
@@ -63,12 +67,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A feed that has stood still loses audio, and fails over slowly](feed-stays-late-after-a-pause.md)
 - [ffmpeg stalled at a duplicate of our last flight, or exited when its only check was lost](ffmpeg-handshake.md)
 - [Firefox's second migration to another zone waited for its own report](firefox-waits-for-its-own-report.md)
+- [Firefox stays frozen after a sender's return](flat-stamps-freeze-firefox.md)
 - [On a full core or link, the newest viewers stand for a moment](full-core-or-link.md)
 - [Full links between the machines collapse a large fleet](full-links-collapse-a-fleet.md)
 - [An edge said `full` because other work had its cores for a second](full-while-others-have-the-core.md)
 - [After a short silence, GStreamer shows a damaged group](gstreamer-gives-a-number-up.md)
 - [A halved link with a short queue freezes a stream that has temporal layers](halved-link-with-a-short-queue.md)
 - [A viewer stood for seconds in being handed over](hand-over-stalls.md)
+- [HEVC with rare keyframes loses a group as its conversion begins](hevc-takeover-costs-a-group.md)
 - [A session with an idle track does not survive a fourth takeover](idle-track-bears-three-takeovers.md)
 - [An edge that serves a stock client in the interim repairs nothing](interim-edge-gets-no-feedback.md)
 - [A viewer whose zone is lost can take over 5 s to join one that is 600 ms away](join-across-600-ms.md)
@@ -83,7 +89,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A lone sender is not asked for keyframes while most voters are silent](lone-sender-needs-voters.md)
 - [Checks were loosened after they failed, or could not fail](loosened-checks.md)
 - [After viewers' own loss, a backup on an unstated path refuses our clients](loss-burst-stops-migrations.md)
-- [A token's `max_layer` ranked whatever layers were in sight](max-layer-ranked-what-was-in-sight.md)
 - [A viewer is moved again before its slow side stream has resumed](moved-again-before-a-slow-keyframe.md)
 - [A nearly empty edge refused a dead edge's viewers as a rush](movers-refused-as-a-rush.md)
 - [A mover without names passed over keyframes](movers-without-names.md)
@@ -100,7 +105,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An overstated path freezes viewers when a crowd comes](overstated-path.md)
 - [On a poor link, a picture stands or runs late](poor-links.md)
 - [A distant viewer who failed over got a provisional seat beside sure ones](provisional-seat-for-a-far-mover.md)
-- [A relay's pass did not follow its session](relay-pass-ignores-its-session.md)
 - [A rolling restart after a rotation drops our own clients](restart-after-a-rotation-drops-our-clients.md)
 - [A rush of viewers during a fault is sometimes answered late or wrongly](rush-during-a-fault.md)
 - [A fleet with 2,000 streams did not recover from saturated cores](saturated-tournament-does-not-recover.md)
@@ -126,10 +130,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An edge on loopback said `full` to joiners on jittery links](untimed-trains.md)
 - [Usage can read lower than before while an origin is out of reach](usage-is-lower-in-a-fault.md)
 - [A zone that wakes freezes the other zones' viewers](waking-zone-freezes-the-others.md)
+- [A webhook is given up once its stream has 32 later ones](webhook-given-up-for-later-ones.md)
 
 ## Fixed
 
 - [A filter that is empty or undecodable lists everybody](a-bad-filter-lists-everybody.md)
+- [Ending one session ended its page's other players at their next migration](a-bar-ends-other-players-at-a-migration.md)
 - [A sender's break counts as recorded time](a-break-counts-as-recorded.md)
 - [A crowd that asked again kept the fleet down, and was sent to the tree](a-crowd-that-asks-again-keeps-the-fleet-down.md)
 - [Our clients wait 15 s for a dead address](a-dead-address-costs-15-s.md)
@@ -150,15 +156,18 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A viewer whose video is paused could never end a probation](a-paused-viewer-never-ends-a-probation.md)
 - [An edge that has all streams again hands its viewers to a backup that lacks one](a-plan-outlives-its-lack.md)
 - [A replaced sender returns on its old session](a-replaced-sender-returns-on-its-old-session.md)
+- [A commentary that plays a file stayed silent after a restart](a-replayed-commentary-stays-silent.md)
 - [A file that a gateway adds H.264 to stays off the air when it is sent again](a-replayed-file-with-h264-beside-stays-off-air.md)
 - [An origin with 1,000 senders is called unreachable](a-report-outgrows-its-call.md)
 - [A return from a replay takes a failover seat](a-return-from-a-replay-takes-a-failover-seat.md)
 - [A page that returns to a stream repeats its pictures and messages](a-return-repeats-pictures-and-messages.md)
 - [A few viewers of a full edge freeze when its backup returns](a-returning-backup-costs-a-full-edge-frames.md)
+- [A lifecycle rule took the section of a size that a sender had returned to](a-rule-takes-a-returned-sizes-section.md)
 - [A loss that all viewers share lowers hundreds of them for 20 s](a-shared-loss-lowers-groups.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
 - [A slow retry displaces a newer sender](a-slow-retry-displaces-a-newer-sender.md)
 - [A loss on the uplink moves a stock player to another codec for good](a-stock-player-is-moved-to-another-codec.md)
+- [A test depends on a map's order](a-test-depends-on-a-maps-order.md)
 - [A viewer that is sent nothing makes its edge spin](a-viewer-that-is-sent-nothing-makes-the-edge-spin.md)
 - [A voter does not know its own host name](a-voter-does-not-know-its-name.md)
 - [A node that had just started knew nothing of absent members](absent-members-unknown.md)
@@ -172,16 +181,20 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Five answers differed from the manual](answers-differed-from-the-manual.md)
 - [`feed.py` did not wait for an origin, and the publish page left `apart` out](apart-not-heeded.md)
 - [The player's API took no account of a replay](api-ignores-a-replay.md)
+- [An arbiter's votes grow without bound](arbiters-votes-grow.md)
 - [An edge doubled its audience a second after the last step had filled its path](audience-doubles-after-trouble.md)
 - [A stream with no video line falls silent after a migration](audio-only-viewer-silent-after-a-migration.md)
+- [The autoscaler's figure shrank a zone until it was full](autoscaler-forgot-the-reserve.md)
 - [A feed in AV1 airs for 4 s before it is converted, at each start](av1-airs-before-its-conversion.md)
 - [A stream with AV1 alone fails beside edges of 0.7.1](av1-beside-older-edges.md)
 - [AV1 by SRT goes on air as audio alone](av1-by-srt-becomes-audio.md)
+- [A backup knows a session by the streams of its offer](backup-knows-only-the-offer.md)
 - [A session goes to a backup that lacks one of its streams](backup-lacks-a-stream.md)
 - [A backup played past a drain's cursor, and the next edge repeated those frames](backup-plays-past-a-drain.md)
 - [Second backups crowd onto 24 edges](backups-crowd-onto-few-edges.md)
 - [Backups kept a viewer's old address](backups-keep-an-old-address.md)
 - [A session loses its backups for good](backups-lost-for-good.md)
+- [One backup asks for a keyframe too early for another](backups-miss-a-movers-keyframe.md)
 - [One bad keyframe ends a recording](bad-keyframe-ends-a-recording.md)
 - [A bad line and a restart let a holder back in](bad-line-at-a-start.md)
 - [A healthy edge hands over a viewer whose own link is bad](bad-link-hands-a-viewer-over.md)
@@ -211,7 +224,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A certificate that no client accepts gets no warning](certificates-that-clients-reject.md)
 - [A good chain was refused, and a cut one taken](chain-misjudged.md)
 - [A change of layer asked for a keyframe that it could not use](change-asks-too-near-a-keyframe.md)
+- [`check --viewers` counted room that the edges did not give](check-counted-room-that-edges-refuse.md)
 - [`check` gave a run faults that it never had](check-invents-faults.md)
+- [`check` passed a fleet whose encoder had died while it measured](check-judged-an-old-view.md)
+- [`check` and `status` passed fleets that one loss ends](check-passed-single-points-of-failure.md)
 - [The check passed a stream that had only one gateway](check-passes-a-lone-gateway.md)
 - [Another session's check silenced a viewer's address](check-takes-an-address.md)
 - [A choice that was made just before an edge failed was lost](choice-lost-as-an-edge-fails.md)
@@ -255,6 +271,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Refusals multiply, because decoded structs share their maps](decoded-structs-share-their-maps.md)
 - [A deleted recording is called unavailable once a packager has left](deleted-recording-called-unavailable.md)
 - [Stock viewers got delta frames without their references during ICE restarts](delta-frames-after-a-jump.md)
+- [The check of a device fails healthy browsers](device-check-fails-healthy-browsers.md)
 - [The player on the device check had no stylesheet](device-check-has-no-stylesheet.md)
 - [A keyframe that a client has discarded is sent again](discarded-keyframe-is-sent-again.md)
 - [The right sender was thrown off for good](dismissed-on-weak-evidence.md)
@@ -265,6 +282,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A drain across a split showed pictures and sound twice](drain-across-a-split.md)
 - [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
 - [A drain while the only origin is down loses the audience's totals](drain-beside-a-dead-origin-loses-totals.md)
+- [A drain beside a full backup ends sessions that a crash would keep](drain-beside-a-full-backup.md)
 - [`drain` counted on a recorder that could write nothing](drain-counts-a-failing-recorder.md)
 - [A drain did not warn that stock viewers would find no seat](drain-counts-movers-seats.md)
 - [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)
@@ -280,6 +298,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A drain called a packager empty while its spool had the only copy](drain-leaves-the-spool.md)
 - [A drain left viewers of a slow, silent stream dark](drain-of-slides.md)
 - [A drain with no answer was reported as a success or a failure](drain-outcomes.md)
+- [Replacing the edges one by one ended every stock session, without a warning](drain-stranded-stock-players.md)
 - [A drain's cursor was taken for one from a lost timeline](drain-taken-for-lost-timeline.md)
 - [A drain sent viewers to an empty edge of a fleet that packs its audiences](drain-undoes-packing.md)
 - [`drain` did not warn of every loss](drain-without-warning.md)
@@ -325,6 +344,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A fast sender shifts a stream's later times](fast-sender-shifts-the-times.md)
 - [feed.py lost RTMP's audio, and never reopened a session](feed-audio-and-lost-sessions.md)
 - [`feed.py` left the air when the balancer was down](feed-ends-with-balancer.md)
+- [A feed that was on air was `lost` after a rotation](feed-lost-after-a-rotation.md)
 - [A GStreamer session that had waited put old media on air](feed-replays-its-wait.md)
 - [The few viewers that a narrowing has left overfill the path](few-who-are-left-overfill-the-path.md)
 - [The start of an ffmpeg stops the packager](ffmpegs-start-stops-the-packager.md)
@@ -336,6 +356,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The first entry of a take changes after it was listed](first-entry-of-a-take-changes.md)
 - [When a link narrowed, the first limit silenced a few viewers](first-limit-silences-a-few.md)
 - [Most flaws of a large run had no kind](flaws-without-a-kind.md)
+- [The fleet page and a history give false figures and reasons](fleet-page-gives-false-figures.md)
 - [A flood of senders delays an origin's older streams](flood-of-senders-delays-others.md)
 - [A few flooding viewers cost an edge 50 MB](flood-takes-the-reserve.md)
 - [The test of a connection's memory counted some of its own clients](footprint-test-counted-clients.md)
@@ -384,10 +405,12 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Players are sent to a balancer that has no HLS](hls-is-listed-at-the-balancer.md)
 - [A stock HLS player never starts, for one stream in about fifteen](hls-loses-its-first-group-to-rounding.md)
 - [An export lists holes that it does not have, and begins one too late](holes-that-a-copy-has-filled.md)
+- [Two kinds of hole went unnamed, and a goodbye was vouched for on old state](holes-that-went-unnamed.md)
 - [Among dead doors, a client asked its own address once in 21 s](home-asked-too-rarely.md)
 - [Idle HTTP/2 connections took four times the bound on memory](http2-memory.md)
 - [Nothing warned of a state directory that hung](hung-state-directory.md)
 - [A session is lost if its edge fails during an ICE restart](ice-restart-uncovers-a-session.md)
+- [An HLS index listed only audio before a sender's first keyframe](index-before-the-first-picture.md)
 - [The lab misplaced the SRTP indexes of an edge that got a session back](index-tap-misplaces-a-returning-edge.md)
 - [Appending a name joined it to the last](joined-names.md)
 - [A viewer who joined late in a long group lost it while catching up](joiner-loses-a-long-group.md)
@@ -447,6 +470,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Lists of sessions lack those that are migrating](lists-lack-migrating-sessions.md)
 - [A live stream was unlisted while an edge had no frame of it](lists-lacked-streams-between-frames.md)
 - [The edges' health made every load hint longer](load-hints-grew.md)
+- [An edge that was alone in its zone kept no reserve](lone-edge-kept-no-reserve.md)
 - [A viewer who came back at its turn was told "queued" again, with nobody ahead](lone-viewer-is-queued-again.md)
 - [A nearly empty edge that stopped hearing its viewers kept them for 7 s](lone-viewer-on-a-deaf-edge.md)
 - [A long break within a group of pictures](long-break-within-a-group.md)
@@ -464,8 +488,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An offer of H.265 Main 10 is refused as no H.265](main-10-offer-refused.md)
 - [Commands of the manual destroyed a secret and a recording](manual-overwrites.md)
 - [A byte order mark made one secret two keys](mark-in-a-secret.md)
+- [A token's `max_layer` ranked whatever layers were in sight](max-layer-ranked-what-was-in-sight.md)
 - [Any sender's media could stand in for its Finished](media-for-finished.md)
 - [Doors shun an edge for seconds after viewers can reach it again](mended-edge-is-still-shunned.md)
+- [A confirmed message was overtaken at a takeover](message-overtaken-at-a-takeover.md)
 - [Confirmed messages were dropped, and a refused one was delivered](messages-had-no-owner.md)
 - [A starting door could crash on the map of its methods](methods-race-as-a-door-starts.md)
 - [A migrated viewer misses a keyframe that a reconnecting one gets](migrant-misses-a-keyframe.md)
@@ -493,6 +519,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One origin's narrow uplink left both relays unfed](narrow-origin-unfeeds-relays.md)
 - [A frame came just over 1 s late when a relay's uplink narrowed](narrowed-relay-makes-a-frame-late.md)
 - [A path that narrows just before a keyframe sheds viewers who fit](narrowing-before-a-keyframe-sheds.md)
+- [The manual did not say that native apps distrust a relay with `--acme`](native-apps-distrust-the-relay.md)
 - [Without Media Source, our player showed pictures again as it changed to HLS](native-hls-repeats-pictures.md)
 - [Chromium's own player failed at its second join, or at a join during a pause](native-player-fails-at-its-second-join.md)
 - [Chromium's own player has sound and picture apart](native-player-is-out-of-step.md)
@@ -544,6 +571,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [One track's timestamps, or one legal message, restarted or ended a feed](one-track-restarted-a-feed.md)
 - [One origin's bad uplink made the whole fleet unfed](one-uplink-starves-all.md)
 - [One viewer who still reached an edge kept all its stock viewers from migrating](one-viewer-hides-a-cut.md)
+- [One viewer who keeps asking spends every keyframe request](one-viewer-spends-every-request.md)
 - [The only copy of the latest message dies with its origin](only-copy-of-a-message-dies.md)
 - [A restart of the only origin loses the peak](only-origin-loses-the-peak.md)
 - [A viewer who is sent to an open group of H.265 sees damaged pictures](open-group-resets-nothing.md)
@@ -566,9 +594,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [An outage of a lone viewer's link uses up its session's places](own-outage-uses-up-places.md)
 - [Packagers on two sides of a split give two senders the same numbers](packagers-disagree-across-a-split.md)
 - [A backup wins a pact, and nobody serves the session](pact-won-without-a-lease.md)
+- [The watch page never forgets a move that was called off](page-never-forgets-a-move.md)
 - [A page that had waited for minutes gave up for good](page-runs-out-of-peers.md)
 - [Two alerts paged for viewers who had no trouble](pages-for-a-senders-trouble.md)
 - [The pages gave false reasons](pages-give-false-reasons.md)
+- [The pages speak of priorities while an operator's choice stands](pages-ignore-an-operators-choice.md)
 - [Where two packagers' segments overlapped in part, one was dropped whole](partial-overlap-drops-a-segment.md)
 - [The lab refused a run by hand that had a fault](parts-by-hand-refused.md)
 - [A pause of 1.1 s at the origin stopped the picture for 3.4 s](pause-costs-a-window.md)
@@ -584,6 +614,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [The player showed old pictures again after 30 s without one](player-forgets-cursor.md)
 - [The player kept every peer connection that brought no picture](player-leaks-peers.md)
 - [The player misread sound alone, an ended picture and a paused one](player-misreports.md)
+- [The player takes ten times the bytes that it shows](player-takes-more-than-it-shows.md)
 - [A playlist is cut to a remembered size](playlist-cut-to-a-remembered-size.md)
 - [A post was confirmed before any disk had it](post-confirmed-before-a-slow-disk.md)
 - [The origin kept the PPS of a frame that it dropped](pps-of-a-dropped-frame.md)
@@ -612,14 +643,18 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stock sender that kept reconnecting kept the others at an origin that nobody heard](reconnecting-sender-keeps-others-unseen.md)
 - [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
 - [A live copy, a read-only start and a hanging disk](recorder-and-untried-disks.md)
+- [`recording.ready` came late after a sender was killed](recording-ready-late-after-a-crash.md)
 - [A recording stops up to 4 s after its order](recording-stops-late.md)
+- [Recordings that ended together were announced one at a time](recordings-announced-one-at-a-time.md)
 - [A refusal ended more than its own offer](refusal-ends-session.md)
 - [Newcomers are refused while the only other edge takes sessions over](refusals-during-a-takeover.md)
 - [Refused offers over HTTP/2 evicted good requests](refused-http2-bodies.md)
 - [An empty edge said `full` to those who waited for the start](refused-offers-book-the-path.md)
 - [Deltas followed a picture that the Go publisher had refused](refused-picture.md)
+- [A relay's pass did not follow its session](relay-pass-ignores-its-session.md)
 - [A restarted relay was ready before it had its children's streams](relay-ready-before-its-streams.md)
 - [A relayed path was shown as UDP](relayed-path-is-shown-as-udp.md)
+- [A node of 0.7.1 can join a fleet that no longer guards against it](release-before-last-can-join.md)
 - [The renditions of a replay or an export begin and stop apart](renditions-of-a-replay-begin-apart.md)
 - [A site's token could not be renewed at an edge without a door](renewal-at-an-edge-without-keys.md)
 - [A sender that had renewed was shown with its old holder](renewed-sender-old-holder.md)
@@ -670,9 +705,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A primary without a trail was closed as it came back](returning-primary-is-closed.md)
 - [A pasted link revoked nobody](revocation-misread.md)
 - [`revoke --for 30s` had a confusing error](revoke-for-seconds-has-a-confusing-error.md)
+- [Packets that left by a ring over IPv4 had no UDP checksum](rings-send-no-checksum.md)
 - [A rolling restart uses up a stock client's backups](rolling-restart-uses-up-backups.md)
 - [An edge counts its room in average viewers](room-is-counted-in-average-viewers.md)
 - [A rotation of the secret stops stock HLS players](rotation-changes-hls-addresses.md)
+- [A rotation took the 6 hours for failovers from tokens that a site had signed](rotation-ends-a-sites-grace.md)
 - [The last step of a rotation voids the tickets of seated viewers](rotation-voids-tickets.md)
 - [A page's request fails a browser test that is over](route-fails-a-finished-browser-test.md)
 - [RTMP's first parameter sets overwrote newer ones](rtmp-header-overwrites-sets.md)
@@ -697,6 +734,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A session's line hid 15 s on a narrowed link](session-line-hides-trouble.md)
 - [After a power cut, the session log's next line was no JSON](session-log-after-a-power-cut.md)
 - [Two sessions can carry the same pictures in a drain across a split](sessions-overlap-across-a-split.md)
+- [A key that shared its id got 401, and a slow site's new key got 503](shared-kid-and-slow-key-sets.md)
 - [A backup refused a session whose partner held its last seat](shared-seat-refused-at-a-full-backup.md)
 - [An address from 100.64.0.0/10 counts as public](shared-space-counts-as-public.md)
 - [The publish page sent a small window at half its size](shared-window-at-half-size.md)
@@ -711,6 +749,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Viewers of slow slides took 6 s to fail over](slides-fail-over-late.md)
 - [While a machine is silent, a drain could cost slides a group](slides-lose-a-group-in-doubt.md)
 - [A layer's slip ended before the others' keyframes allowed for it](slip-ends-too-soon.md)
+- [A recording that was copied slowly into a spool never reached the bucket](slow-copy-into-a-spool.md)
 - [An origin that took long to copy the histories never sent a webhook again](slow-copy-taken-for-a-pause.md)
 - [Edges stopped repairing under a slow encoder](slow-encoder.md)
 - [A drain that cost nobody a picture raised the alert for slow joins](slow-first-frames-after-a-drain.md)
@@ -731,6 +770,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [When an encoder's picture stops, a standby that trails stops its sound](sound-stops-for-a-trailing-standby.md)
 - [Sound that stops in its first segment renumbers a growing replay](sound-stops-in-its-first-segment.md)
 - [A mover got a keyframe twice if the sound trailed a sparse picture](sound-trails-a-sparse-picture.md)
+- [No alert came when one of two encoders behind gateways died](spare-encoder-used-up-in-silence.md)
 - [The lab's spinners died when a node was restarted](spinners-die-with-a-thread.md)
 - [The schedules of a drain in a split could put both senders on one side](split-drain-starts-too-soon.md)
 - [A split that came in two steps was not suspected](split-in-two-steps.md)
@@ -829,12 +869,14 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A crowd that waits for one broadcast keeps another's newcomers out](waiters-use-up-the-join-credits.md)
 - [The keyframe that a change of layer asked for was not used](wasted-keyframe.md)
 - [`Watch` returned a dead door's error in place of the refusal](watch-lost-the-reason.md)
+- [The watch page gives false reasons, and refuses a documented setting](watch-page-gives-false-reasons.md)
 - [Watch time turns negative](watch-time-turns-negative.md)
 - [An end had a false reason or time, or came while the audio played](webhook-end-was-false.md)
 - [A webhook was sent before it was stored](webhook-sent-before-it-was-stored.md)
 - [Origins forgot an ended stream after an hour, and sent wrong webhooks](webhooks-forget-after-an-hour.md)
 - [Two origins sent webhooks that cannot follow each other](webhooks-that-cannot-follow-each-other.md)
 - [The webhooks of feeds and recordings bypassed their stream's queue](webhooks-took-three-paths.md)
+- [An answer with an empty `unreached` lacked an edge's part](whole-answers-lack-an-edge.md)
 - [Wide pixels were shown squeezed](wide-pixels-are-squeezed.md)
 - [`WriteVideo` blocked on a narrow interface](write-blocks.md)
 - [A node was taken for the one that had its address before](wrong-node-at-an-address.md)
