@@ -1,6 +1,6 @@
 # A drain beside a full backup ends sessions that a crash would keep
 
-State: fixed
+State: partly fixed
 
 Found by: a model tester, on real processes.
 
@@ -10,6 +10,6 @@ Found by: a model tester, on real processes.
 
 **Fix.** After those 3 s, a drain hands a stock player's session to a full backup, where it waits in the same way.
 
-**Cost.** Such a drain takes up to 5 s longer. If the edge does not return and no seat comes free, the player gets its goodbye up to 25 s later than it did.
+**Cost.** Such a drain takes up to 5 s longer. If the edge does not return and no seat comes free, the player gets its goodbye up to 25 s later than it did. A model tester measured that (drains-2): with two full edges and a new empty one, 6 of 8 stock players had neither picture nor goodbye for 25.4 s, where a page could have reconnected at once.
 
-**Test.** The schedule `restart-beside-a-full-backup`.
+**Test.** The schedule `restart-beside-a-full-backup`. No test is expected to fail on that wait.

@@ -16,8 +16,10 @@ Found by: a model tester of new fixes, on real processes (takes-7). Release 0.8.
 
 **Second fix.** Late segments that began the recording still made an export fail. The search now also looks 10, 20 and 30 s in, and goes on from there if a run of 10 s has gone. That takes six more requests for each rendition of a whole recording, once a minute while it is replayed.
 
+**That fix hid a loss** (posts-3, by a model tester). With 12 s of one layer deleted near the start, `export` left out all before them, named no hole and exited 0. A start that is still there is now passed over only if every rendition has lost something. If all have lost 10 s there, that still reads as a rule's work.
+
 **A second reading** found no fault in the first two versions, beyond their stated cost: once a recording's first segment has gone, a lone missing file in the next 30 s hides what lies between.
 
 **What remains.** Late segments that come to 30 s still make an export fail until the rule has taken them. Passing over more would let a run that was deleted by mistake hide all that is before it, where the export now fails and names the file. The times at which the store got the objects could tell the two apart, which was not tried.
 
-**Tests.** `TestALateUploadThatOutlastsARuleIsPassedOver` and `TestALateUploadOfARecordingsStartIsPassedOver` pass. `TestALongLateUploadIsPassedOver` is expected to fail.
+**Tests.** `TestALateUploadThatOutlastsARuleIsPassedOver`, `TestALateUploadOfARecordingsStartIsPassedOver` and `TestALossInOneRenditionIsNotTakenForARulesWork` pass. `TestALongLateUploadIsPassedOver` is expected to fail.

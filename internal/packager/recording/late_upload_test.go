@@ -76,3 +76,23 @@ func TestARuleSparesTheSectionOfASizeThatASenderHasReturnedTo(t *testing.T) {
 		}
 	})
 }
+
+// A rule takes every rendition. What has gone from only one is a loss, and must not hide what lies before it.
+func TestALossInOneRenditionIsNotTakenForARulesWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, s, segments := newMemoryStore(t, 1), new(spooler), segmentsOf(1, time.Second, 0, 44)
+		s.start(t, t.TempDir(), store)
+		s.add(segments)
+		s.End(game, true)
+		time.Sleep(time.Minute)
+		s.stop()
+		for _, segment := range segments {
+			if at := (segment.Start - noon) / media.Second; segment.Rendition.IsVideo() && at >= 4 && at < 16 {
+				delete(store.objects, "cup/game/"+segment.Name)
+			}
+		}
+		if deleted := testkit.Must(ReadStore(t.Context(), store, game)).shelf.copies.deleted; len(deleted) > 0 {
+			t.Errorf("%d segments count as deleted by a rule", len(deleted))
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,6 +62,7 @@ func (r *Recording) probe(ctx context.Context) error {
 		return err
 	}
 	var gone [hls.Renditions][]stored
+	var untouched atomic.Bool // some rendition has all its segments
 	var group errgroup.Group
 	for rendition := range gone {
 		group.Go(func() error {
@@ -70,7 +72,9 @@ func (r *Recording) probe(ctx context.Context) error {
 			}
 			all = slices.DeleteFunc(all, func(s stored) bool { return lost[s.name] }) // their absence is no sign of a rule
 			count, err := r.countDeleted(ctx, all, max(slices.IndexFunc(all, func(s stored) bool { return !before[s.name] }), 0))
-			gone[rendition] = all[:count]
+			if gone[rendition] = all[:count]; count == 0 && len(all) > 0 {
+				untouched.Store(true)
+			}
 			return err
 		})
 	}
@@ -78,8 +82,18 @@ func (r *Recording) probe(ctx context.Context) error {
 		return err
 	}
 	deleted := map[string]bool{}
-	for _, s := range slices.Concat(gone[:]...) {
-		deleted[s.name] = true
+	for _, segments := range gone {
+		// A rule takes every rendition. Otherwise what has gone behind a start that is still there has been lost, and must not hide that start.
+		if len(segments) > 0 && untouched.Load() {
+			if isLeft, err := r.isLeft(ctx, segments[0]); err != nil {
+				return err
+			} else if isLeft {
+				continue
+			}
+		}
+		for _, s := range segments {
+			deleted[s.name] = true
+		}
 	}
 	r.shelf.mu.Lock()
 	defer r.shelf.mu.Unlock()
@@ -121,10 +135,7 @@ func (c *copies) lostSegments() map[string]bool { return cmp.Or(c, new(copies)).
 func (p place) countDeleted(ctx context.Context, segments []stored, from int) (count int, err error) {
 	isLeft := func(i int) (left bool) {
 		if err == nil {
-			left, err = p.has(ctx, segments[i].name)
-		}
-		if left {
-			left, err = p.has(ctx, segments[i].init)
+			left, err = p.isLeft(ctx, segments[i])
 		}
 		return left || err != nil
 	}
@@ -174,6 +185,14 @@ func pastLateStart(segments []stored, isLeft func(int) bool) int {
 		}
 	}
 	return 0
+}
+
+// isLeft reports whether a segment can still be played.
+func (p place) isLeft(ctx context.Context, s stored) (bool, error) {
+	if has, err := p.has(ctx, s.name); !has {
+		return false, err
+	}
+	return p.has(ctx, s.init)
 }
 
 // has looks in the spool first, since a file leaves that only once the store has it.
