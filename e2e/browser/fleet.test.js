@@ -58,7 +58,7 @@ test('the fleet page tells a drain that was refused from one that got no answer'
   await Promise.all([page.waitForEvent('requestfinished', (request) => request === route.request()), route.fulfill({ status: 503, json: { reason: 'unavailable', detail: 'late' } })]);
   await page.waitForResponse('**/api/v1/fleet');
   assert.equal(await page.locator('#drain-result').innerText(), '');
-  await page.locator('#tree [data-node="edge-1"]').click();
+  await Promise.all([page.waitForResponse('**/api/v1/nodes'), page.locator('#tree [data-node="edge-1"]').click()]);
   await page.locator('#drain-result', { hasText: 'late' }).waitFor();
 
   await page.route('**/api/v1/nodes', (asked) => asked.fulfill({ status: 403, json: { reason: 'forbidden' } }));
