@@ -94,12 +94,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The picture of {{ $labels.stream }} has stopped, while its sound goes on."
-      # A gateway's second session stands by too, and is no spare for its encoder.
+      # A gateway's second session stands by too, and is no spare for its encoder. An origin of 0.8.0 counts no spares.
       - alert: SpillwayStandbyGone
         expr: >
           (
             (max by (stream) (max_over_time(spillway_standby_senders[15m])) > 0 unless on (stream) spillway_standby_senders > 0)
-            or (max by (stream) (max_over_time(spillway_spare_senders[15m])) > 0 unless on (stream) spillway_spare_senders > 0)
+            or (max by (stream) (max_over_time(spillway_spare_senders[15m])) > 0 unless on (stream) (spillway_spare_senders or spillway_standby_senders) > 0)
           ) and on (stream) spillway_stream_live
         for: 30s
         labels: {severity: warn}

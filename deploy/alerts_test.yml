@@ -198,6 +198,16 @@ tests:
           - exp_labels: {severity: warn, stream: cup/game}
             exp_annotations: {summary: "cup/game had a standby sender, and has none now."}
 
+  - name: a standby at an origin that counts no spares is not missed
+    interval: 5s
+    input_series:
+      - {series: 'spillway_stream_live{instance="edge", stream="cup/game"}', values: 1x40}
+      - {series: 'spillway_standby_senders{instance="a", stream="cup/game"}', values: 1x2 0x37}
+      - {series: 'spillway_spare_senders{instance="a", stream="cup/game"}', values: 1x2 0x37}
+      - {series: 'spillway_standby_senders{instance="b", stream="cup/game"}', values: 0x2 1x37}
+    alert_rule_test:
+      - {alertname: SpillwayStandbyGone, eval_time: 90s}
+
   - name: a zone that shrinks keeps a whole edge as its reserve
     interval: 1m
     input_series:

@@ -1,6 +1,6 @@
 # Replacing the edges one by one ended every stock session, without a warning
 
-Ids: rehearsal-10
+Ids: rehearsal-10; drains-5
 
 State: fixed
 
@@ -14,5 +14,7 @@ Found by: a model tester (a rehearsal)
 I first meant the edge to drain and keep those sessions. But others that it had handed to a lower edge end unless it is back within 25 s, so nothing may move until all can.
 
 **Cost.** Such an edge cannot be drained by the command while those players stay. SIGTERM, the API and the fleet page still drain it, the page after the warning.
+
+An edge of 0.8.0 reports no such sessions, so `drain` still empties it without a word (drains-5, by a model tester).
 
 **Test.** `TestADrainWaitsWhileItWouldStrandStockPlayers` in `internal/node`.

@@ -15,3 +15,5 @@ Found by: a model tester (a rehearsal)
 **Cost.** One more series for each stream at an origin. Two connections of an encoder that gives no `twins=` count as two encoders.
 
 **Tests.** `TestATwinOfTheSenderOnAirIsNoSpare` in `internal/node`, and `deploy/alerts_test.yml`.
+
+**A false alert that this caused** (drains-4, by a model tester). An origin of 0.8.0 counts no spares, so the alert fired in an upgrade although a standby was well there. The rule now takes such an origin's standbys for spares, and `alerts_test.yml` has the case.
