@@ -18,6 +18,8 @@ On shared cores, `overload/no-offload` and `overload/processor-2x` later failed 
 
 - A crowd that filled an edge between two samples was given the headroom as seats, since that was counted only for those already seated. An earlier viewer then stood for 1.8 s, in seed 3 of `handshake-rush`. `headroomToCome` sets it aside first.
 - Clients that stall together set no limit unless they are [most of the audience](minority-limits-the-edge.md), and a surplus viewer [waits a second at most](bitrate-rises.md).
+- A late edge gave no grace to repairs of a layer that the viewer had left, lest they hold up the new layer's keyframe. It did so even once that keyframe had gone. In seed 12 of `core-slows`, a viewer lost a packet three frames before it, was refused every repair, and stood for 1.07 s until it gave the hole up.
+  A viewer who still asks 250 ms and a round trip after that keyframe has left now gets the usual grace, if the edge is recovering and its shard is not in debt for repairs. That costs those few repairs. The test is `TestALateEdgeRepairsALayerThatWasLeftIfItsViewerStillWaits`.
 
 **Open.** A price is a mean over 2 s, so it trails a core that changes speed.
 

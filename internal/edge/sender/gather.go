@@ -154,12 +154,13 @@ func (s *stream) gatherFrame(now mono.Time, batch *egress.Batch, limit int) bool
 		batch.SpendAwaited(&s.video)
 		s.video.Begin(f, stamp)
 		if s.turn.take(now, f); f.Key {
-			s.key = f.Position
+			s.key, s.keyLeft = f.Position, mono.Never
 		}
 		s.probeAt, s.arrived = now.Add(tailWait), now.Add(-waited)
 	}
 	if batch.Take(&s.video, limit); s.video.Idle() {
 		s.served, s.lateness = now, max(s.lateness, s.frames.Behind(now))
+		s.keyLeft = min(s.keyLeft, now)
 	}
 	return s.video.Idle()
 }

@@ -38,7 +38,7 @@ func (tx *Sender) repairable(now mono.Time, s *stream, seq uint16) *media.Frame 
 		return nil
 	}
 	switch behind := tx.shared.behind(); {
-	case behind && s.outdated(f): // it gets no grace
+	case behind && s.outdated(f) && !tx.waitsAtHole(now, s, f): // it gets no grace
 	case tx.sharesDelay(), overrun:
 		transit -= ampleGrace
 	case behind && tx.shared.Stated.NoDoor && !tx.shard.inDebt() && !tx.shared.Decided().Measured:
@@ -61,6 +61,12 @@ func (tx *Sender) repairable(now mono.Time, s *stream, seq uint16) *media.Frame 
 func (s *stream) outdated(f *media.Frame) bool {
 	target := s.frames.Target()
 	return target != nil && target.Slot() != f.Track && (f.Position < s.key || s.frames.CanFall())
+}
+
+// waitsAtHole reports whether a viewer still asks for a frame although the keyframe behind it has had time to come, and the edge can afford to answer.
+// Its player does not leap to that keyframe, so a refusal would stop the picture until it gives up.
+func (tx *Sender) waitsAtHole(now mono.Time, s *stream, f *media.Frame) bool {
+	return f.Position < s.key && s.keyLeft < now.Add(-repairTransitBehind-tx.link.RoundTrip()) && tx.sharesDelay() && !tx.shard.inDebt()
 }
 
 // repairGrace returns how much later than a frame its repair may come, by the room that the layers being sent leave on the link.

@@ -243,3 +243,31 @@ func TestRepairsGetSomeGraceJustAfterACrowdsGoodbyes(t *testing.T) {
 		}
 	}
 }
+
+func TestALateEdgeRepairsALayerThatWasLeftIfItsViewerStillWaits(t *testing.T) {
+	e := newEdge()
+	e.Begin(game)
+	v := newSender(e, request("game"), trialOffer)
+	v.shard, v.link = new(Shard), fastLink()
+	s, step := &v.streams[0], 100*time.Millisecond
+	var hole uint16
+	for n := range 21 { // it falls to the lower layer at the last frame
+		now := mono.Start.Add(time.Second + time.Duration(n)*step)
+		for track := range media.TrackID(2) {
+			payload := make([]byte, 100+900*int(track))
+			e.Frame(now, game, &media.Frame{Codec: media.VP8, Track: track, Key: n%20 == 0, Position: 2 + media.Position(n)*media.Second/10, Payloads: [][]byte{payload}})
+		}
+		v.Follow()
+		s.frames.Aim(s.frames.Layers()[1-n/20])
+		v.gather(now)
+		if v.send(now, new(nowhere)); n == 16 {
+			hole, _ = s.video.Tail()
+		}
+	}
+	v.shared.Decided().Pressure, v.shared.Decided().Recovering = pressure.Late, true
+	for after, want := range map[time.Duration]bool{step: false, 3 * step: true} {
+		if got := v.repairable(mono.Start.Add(3*time.Second+after), s, hole) != nil; got != want {
+			t.Errorf("%v after the lower layer's keyframe, a frame before it is repaired: %v", after, got)
+		}
+	}
+}

@@ -31,6 +31,7 @@ type stream struct {
 	video       egress.DownTrack
 	resent      *repair.Resent // apart, so that a tick need not fetch it
 	key         media.Position // the latest keyframe that has begun to leave
+	keyLeft     mono.Time      // when all of it had left; Never until then
 	repairedKey media.Position // the latest keyframe that was asked for
 	missedUpTo  repair.Seq     // one past the newest packet that the viewer has asked for
 	brokenAt    media.Position // the first frame whose repair has been given up, until a keyframe has followed it; else zero
