@@ -11,7 +11,8 @@ import (
 )
 
 // A stock client finishes its handshake only once every backup that may act on the session has its keys. If the edge fails at any
-// moment, a backup can then either go on with the session or abort its handshake. See journal/bugs/edge-dies-in-a-handshake.md.
+// moment, a backup can then either go on with the session or abort its handshake. The exception is a sound edge whose backups are too
+// slow for that. See journal/bugs/edge-dies-in-a-handshake.md.
 
 const (
 	// keyingWait is how long a handshake waits for a backup that is in no pact with the edge.
@@ -40,8 +41,10 @@ func (c *Cover) HoldsHandshake() bool { return c.state == keying }
 func (c *Cover) finishHandshake(now mono.Time, right backup.Right) bool {
 	held := now.Sub(c.ownedAt)
 	mayBeCutOff := right != backup.Send || !c.shared.Source.FedWithin(now, keyingWait)
+	// Backups that still renew their pacts are only slow. To abort would cost the viewer for certain what a failure of this edge only might.
+	onlySlow := held >= longestHold && !mayBeCutOff && c.backups.RenewedSince(now.Add(-longestHold/2))
 	switch keys := c.backups.Keying(); {
-	case keys == backup.Keyed, keys == backup.Alone && !mayBeCutOff, keys == backup.OutOfReach && !mayBeCutOff && held >= keyingWait:
+	case keys == backup.Keyed, onlySlow, keys == backup.Alone && !mayBeCutOff, keys == backup.OutOfReach && !mayBeCutOff && held >= keyingWait:
 		c.state = owning
 		c.conn.FinishHandshake()
 		return true

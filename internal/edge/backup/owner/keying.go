@@ -45,6 +45,11 @@ func (c *Cover) Keying() Keying {
 	return Keyed
 }
 
+// RenewedSince reports whether each of the session's pacts has had a renewal granted that was sent since some time.
+func (c *Cover) RenewedSince(at mono.Time) bool {
+	return !slices.ContainsFunc(c.pacts[:], func(t *pact) bool { return t != nil && mono.Time(t.grantedAt.Load()) < at })
+}
+
 // awaitHandshake opens a pact with a peer that is to stand by for a stock client.
 func (p *backupPeer) awaitHandshake(now mono.Time) {
 	p.handshakesUntil = now.Add(budget.HandshakeWithin)
