@@ -149,7 +149,9 @@ func (e *Edge) Load() signal.Load {
 	case err == nil:
 	case signal.AsRefusal(err).Reason == signal.Full:
 		// A door asks no closed edge for its reason, so a mover would be told that of the edge it left.
-		load = load.Filled(true)
+		if load = load.Filled(true); load.Shortage == "" && signal.AsRefusal(err).Limit == signal.Estimate {
+			load.Shortage = signal.Estimate // or a door would say that every seat is taken
+		}
 	default:
 		load.Closed = true
 	}
