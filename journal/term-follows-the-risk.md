@@ -14,7 +14,7 @@
 
 A fixed long term is simpler, and spares a quiet edge its one freeze. But it gives up the aim of 0.5 s for every small fleet, which the scenarios hold it to. So the term is long only where the stake or the risk is high.
 
-**How.** The term is the pact's extension, which 0.8.0 heeds, and changes with a new pact. Only a pact that covers a zone's loss [shortens it in place](bugs/a-zone-is-lost-as-its-terms-shorten.md). Changing the constant would have an older backup begin too soon, as the exhaustive check shows.
+**How.** The term is the pact's extension, which 0.8.0 heeds, and changes only with a new pact. Changing the constant would have an older backup begin too soon, as the exhaustive check shows.
 The backup's patience is the greater of the long term and what it gives a paused or stalled owner, and not their sum. So its longest wait grows only from 0.9 to 1.07 s. A backup of 0.8.0 adds them up, which is slower and as safe.
 
 **What else had to follow.** A guarded keyframe waits for a renewal within the short term. Both sides call the arbiters earlier. A second backup outwaits a first one with a longer term.

@@ -5,8 +5,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 ## Open
 
 - [Fetching one stream's backlog freezes the viewers of others](a-backlog-freezes-watched-streams.md)
-- [A line that waits for room costs its viewer every stream at a failover](a-held-line-costs-a-mover-its-stream.md)
-- [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [With 400,000 viewers, too many leave a healthy edge or freeze](breadth-misses-its-limits.md)
 - [A full edge whose other work is heavy starves its handshakes](busy-calls-starve-handshakes.md)
@@ -44,7 +42,10 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 - [A zone that is cut off loses its pacts with the others](a-cut-off-zone-loses-its-pacts.md)
 - [A far backup's call was given up too soon, which left its sessions uncovered](a-far-call-is-given-up-too-soon.md)
+- [A line that waits for room costs its viewer every stream at a failover](a-held-line-costs-a-mover-its-stream.md)
+- [Our clients are told "busy" after a zone is lost with the only sender](a-lost-sender-makes-edges-seem-busy.md)
 - [An edge gives up a healthy session before its viewer has another](a-move-by-choice-leaves-viewers-dark.md)
+- [A zone that is lost as its terms shorten takes its stock players along](a-zone-is-lost-as-its-terms-shorten.md)
 - [An edge that had won an appeal repeated its backup's frames](an-appeal-repeats-a-backups-frames.md)
 - [A backup and its arbiters that fail together stop a healthy edge's viewers](backup-and-arbiter-fail-together.md)
 - [A backup that restarts during a viewer's join never stands by again](backup-restarts-during-a-join.md)
@@ -58,6 +59,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A sudden crowd overfilled the processor of a lightly loaded edge](crowd-overfills-an-idle-edge.md)
 - [Some viewers of an edge whose calls are cut ask again](cut-calls-make-viewers-ask-again.md)
 - [An edge whose path narrows behind a deep queue collapses again and again](deep-queue-keeps-collapsing.md)
+- [A drain beside a full backup ends sessions that a crash would keep](drain-beside-a-full-backup.md)
 - [`drain` called a door empty while it relayed viewers](drain-left-relayed-viewers.md)
 - [A session did not migrate if its edge and its first backup failed together](edge-and-first-backup-fail-together.md)
 - [An edge that dies during a handshake leaves a stock client with nothing](edge-dies-in-a-handshake.md)
@@ -278,11 +280,11 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A picture counted as disposable though leaving it out damaged the next ones](disposable-picture-takes-a-number.md)
 - [A door took an edge that held its offer in line for one that did not answer](door-gives-up-an-offer-in-line.md)
 - [A restart of the only origin brought an older message back as the latest](door-offers-an-old-message.md)
+- [A door said `full` in the name of an edge that was only measuring](door-says-full-of-an-estimate.md)
 - [A packager's own downtime leaves no trace in its recording](downtime-is-not-counted.md)
 - [A drain across a split showed pictures and sound twice](drain-across-a-split.md)
 - [A drain during a change of origin costs a keyframe](drain-at-a-change-of-origin.md)
 - [A drain while the only origin is down loses the audience's totals](drain-beside-a-dead-origin-loses-totals.md)
-- [A drain beside a full backup ends sessions that a crash would keep](drain-beside-a-full-backup.md)
 - [`drain` counted on a recorder that could write nothing](drain-counts-a-failing-recorder.md)
 - [A drain did not warn that stock viewers would find no seat](drain-counts-movers-seats.md)
 - [`drain` counted seats that a zone's doors would not give](drain-counts-other-zones.md)

@@ -9,12 +9,12 @@ Found by: seed 1 of the schedule `outlive-zones`
 **Cause.** A minute after the last sign of risk, their edge ended all its pacts at once, to open them again with [the short term](../term-follows-the-risk.md).
 The zone was lost 40 ms later. The backups had released the old pacts, and had yet to hear of the new ones. The defect is as old as the long term.
 
-**The fix.** A pact that covers the loss of the zone now drops its margin in place. The owner keeps to the short term at once, and the backup honours each term that it has granted.
-An older backup does not confirm the change, and its pact is replaced as before. The seed passes with its faults at the same instants.
+**The fix.** A pact that covers the loss of the zone keeps its long term until it is replaced for another reason.
 
-**The cost.** A succession that was packed earlier still names the old margin. So if a session's two backups have different terms, the second may leave the succession to the first for 0.7 s too long or too short.
+**A fix that was undone** (1b025d9a) shortened the term in place, and the seed passed with it too. But a term is to change only with a new pact, and the exhaustive check of the leases covers nothing else.
+
+**The cost.** Once an edge has been at risk, a backup in another zone can go on waiting 0.7 s longer for it, and the other backup with it. That was not measured.
 
 **What is left.** A pact is still replaced to lengthen its term or to change its arbiters, which leaves the same gap of a few round trips. No expected failure covers that yet.
-The exhaustive check does not shorten a term.
 
-**Tests.** That seed, and `TestShortenedTerm`.
+**Test.** That seed.

@@ -83,8 +83,8 @@ type Renewal struct {
 	Pact      Pact
 	Forfeited uint64 // the serial of the latest pact that the owner lost
 	Release   bool   // the backup is to give the pact up
-	// Extension is how much longer than Term each of the pact's terms lasts, with any Margin. It never grows within a pact,
-	// since an older backup reads it only from the first renewal. It is zero for a backup that might not heed it.
+	// Extension is how much longer than Term each of the pact's terms lasts, with any Margin. It is the same in all of a pact's renewals,
+	// since a backup reads it only from the first. It is zero for a backup that might not heed it.
 	Extension time.Duration `codec:",omitempty"`
 }
 
@@ -121,9 +121,6 @@ func (o *Owner) Open(now mono.Time, self, backup Process, extension time.Duratio
 		o.pact, o.state, o.renewed, o.extension = Pact{Owner: self, Backup: backup, Serial: o.pact.Serial + 1}, Open, now, extension
 	}
 }
-
-// Shorten takes some time off the open pact's extension. That needs no grant, since every term that has been granted was longer.
-func (o *Owner) Shorten(by time.Duration) { o.extension -= by }
 
 // Renewal returns the message that renews the latest pact.
 func (o *Owner) Renewal() Renewal {
@@ -180,8 +177,8 @@ func (o *Owner) SendUntil() mono.Time {
 type Backup struct {
 	pact      Pact
 	state     State
-	heard     mono.Time     // when it last granted a renewal
-	extension time.Duration // by which the terms that it has granted outlast a Term from then
+	heard     mono.Time // when it last granted a renewal
+	extension time.Duration
 }
 
 // Inheritance is a backup's right to the sessions of a pact. The zero Inheritance is none.
@@ -210,7 +207,7 @@ func (b *Backup) Renew(now mono.Time, self Process, r Renewal) (answer Answer, w
 		won = b.Decided(b.pact, self)
 	}
 	if r.Pact.Serial > b.pact.Serial {
-		b.pact, b.state, b.extension = r.Pact, Open, 0
+		b.pact, b.state, b.extension = r.Pact, Open, r.Extension
 	}
 	switch {
 	case b.state == Won:
@@ -219,7 +216,7 @@ func (b *Backup) Renew(now mono.Time, self Process, r Renewal) (answer Answer, w
 		b.state = Lost
 		return Released, won
 	}
-	b.heard, b.extension = now, max(r.Extension, b.extension-now.Sub(b.heard))
+	b.heard = now
 	return Granted, won
 }
 

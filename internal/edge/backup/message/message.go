@@ -52,8 +52,6 @@ type Reply struct {
 	Spent      []HoldID              `codec:",omitempty"` // under which it will never take a session over
 	Reached    []Reached             `codec:",omitempty"`
 	Unheard    []string              `codec:",omitempty"` // the arbiters of its pacts with the caller, past or present, that it cannot call
-	// Shortened says that the backup has heeded a renewal without the Margin that its pact began with.
-	Shortened bool `codec:",omitempty"`
 }
 
 // Reached tells an owner where a backup has heard a session's viewer.

@@ -81,8 +81,6 @@ type Call struct {
 	doubted []*bond
 
 	transfers, leases, left int // how many it carries
-
-	shortened bool // its renewal has no margin, although the pact began with one
 }
 
 // Call puts what is waiting for a peer into a request. Leases and transfers are sent again after a failure.
@@ -121,7 +119,7 @@ func (o *Owner) Call(now mono.Time, to *peer.Peer, request *message.Request) Cal
 	}
 	if c.pact != nil {
 		request.Renewal = c.pact.renewal(p.side.Renewal(), o.config.Name)
-		c.leases, c.left, c.shortened = len(request.Renewal.Leases), len(request.Renewal.Left), c.pact.shortened.Load()
+		c.leases, c.left = len(request.Renewal.Leases), len(request.Renewal.Left)
 	}
 	return c
 }

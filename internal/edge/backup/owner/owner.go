@@ -83,7 +83,7 @@ func (o *Owner) ReviewPacts(now mono.Time) {
 		room -= o.backups[p.Index].reviewPact(now, room > 0, late)
 	}
 	o.reviewRests()
-	o.longTerms.Store(o.anyBackup(func(p *backupPeer) bool { return p.pact != nil && p.pact.presentMargin() > 0 }))
+	o.longTerms.Store(o.anyBackup(func(p *backupPeer) bool { return p.pact != nil && p.pact.margin > 0 }))
 }
 
 // HasLongTerms reports whether a pact has a lease.Margin. The Owner may be nil, and any goroutine may call it.

@@ -55,7 +55,7 @@ func (p *pace) refill(now mono.Time, sessions int, late func() bool) {
 // mayReplace reports whether to end a pact whose panel has lost a node. All pacts lose the same one, and each of their sessions then needs
 // three leases. So an edge whose calls may be late ends them a few at a time, unless the backup could no longer win.
 func (o *Owner) mayReplace(now mono.Time, t *pact) bool {
-	if t.presentMargin() == 0 || !t.panel.Elects(t.id, t.id.Backup) {
+	if t.margin == 0 || !t.panel.Elects(t.id, t.id.Backup) {
 		return true
 	} else if now < o.replaceAt {
 		return false

@@ -32,7 +32,6 @@ type pact struct {
 	mail        mailbox.Box[ask]
 	grantedAt   atomic.Int64  // when the latest granted renewal was sent
 	hurried     atomic.Bool   // a keyframe waits for the next renewal
-	shortened   atomic.Bool   // its terms no longer have the margin
 	winnable    atomic.Bool   // the backup reaches enough of the arbiters
 	hopeless    atomic.Bool   // the processes of the backup and of too many arbiters have ended
 	verdictTime atomic.Int64  // as Panel.VerdictTime
@@ -117,7 +116,7 @@ func (t *pact) takeMail() {
 // defendPact claims the open pact if the backup is silent, and closes it once it is decided. It returns when it next has something to do.
 func (p *backupPeer) defendPact(now mono.Time) mono.Time {
 	o, t := p.owner, p.pact
-	winner, next := t.panel.Press(now, o.loop.Clock.After(t.renewedAt, p.patience()), t.presentMargin(), t.id, o.config.Process)
+	winner, next := t.panel.Press(now, o.loop.Clock.After(t.renewedAt, p.patience()), t.margin, t.id, o.config.Process)
 	if winner == o.config.Process && p.side.State() == lease.Open {
 		p.LostPact(now, t.openedAt)
 		p.newsUntil = now.Add(budget.NewsTime)
@@ -179,7 +178,6 @@ func (p *backupPeer) reviewPact(now mono.Time, mayEnd, late bool) (sessions int6
 		return 0
 	}
 	t.panel.KeepInTouch()
-	p.shorten(now)
 	if now.Sub(t.openedAt) >= budget.LeastPactAge && (p.owner.choice.HasBetterArbiters(p.Peer, t.arbiters) && !late || p.outdatesTerm(now)) && mayEnd {
 		t.ending, p.resumes = true, true
 		return t.size()
@@ -233,9 +231,6 @@ func (p *backupPeer) renewalAnswered(c *Call, reply *message.Reply) {
 	t.grantedAt.Store(int64(c.at))
 	t.left.told.Add(int64(c.left))
 	t.renewed, t.renewedAt, t.ending = true, c.run, t.ending || reply.Contested
-	if c.shortened && !reply.Shortened { // an older backup keeps to a pact's first term
-		t.ending, p.resumes = true, true
-	}
 	for _, a := range message.Take(&t.asks, c.leases) {
 		if a.bond.granted.Store(a.terms); a.granted != nil {
 			close(a.granted)
@@ -248,7 +243,7 @@ func (p *backupPeer) renewalAnswered(c *Call, reply *message.Reply) {
 func (t *pact) successionWith(second *pact) message.Packed[message.Succession] {
 	known, ok := t.successions.Load(second.id)
 	if !ok {
-		succession := &message.Succession{Pact: lease.Succession(t.id, second.id), Panel: t.arbiters, Margin: max(t.presentMargin(), second.presentMargin())}
+		succession := &message.Succession{Pact: lease.Succession(t.id, second.id), Panel: t.arbiters, Margin: max(t.margin, second.margin)}
 		if second.outlivesZone && !t.outlivesZone {
 			succession.Panel = second.arbiters
 		}

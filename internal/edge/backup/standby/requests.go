@@ -118,14 +118,11 @@ func (b *Backup) renew(now mono.Time, o *ownerState, renewal *message.Renewal, r
 	}
 	if pact != earlier {
 		o.panel, o.node, o.allowance, o.margin = b.peers.NewPanel(renewal.Panel), renewal.Node, renewal.Allowance-renewal.Margin, renewal.Margin
-		o.left, o.extension, o.shed = nil, renewal.Extension, 0
+		o.left = nil
 		if o.zone = b.peers.ForeignZone(o.node); o.zone != "" {
 			b.expectAt = now
 		}
 		b.loop.Kick() // there is a new deadline to watch
-	}
-	if reply.Shortened = renewal.Extension < o.extension; reply.Shortened {
-		o.margin, o.shed = 0, o.extension-renewal.Extension
 	}
 	o.noteLeft(renewal.Left)
 	reply.Contested = o.panel.Claimed()

@@ -52,7 +52,7 @@ func (b *Backup) inherit(o *ownerState, won lease.Inheritance) {
 				c.patience = 2 * budget.SecondPatience
 			}
 			if s := new(message.Succession); c.patience > 0 && c.succession.Unpack(s) == nil {
-				c.otherLater = max(s.Margin-c.margin-o.shed, 0) // the succession may still have this pact's first margin
+				c.otherLater = max(s.Margin-c.margin, 0)
 			}
 			bySuccession[key], b.contests = c, append(b.contests, c)
 		}

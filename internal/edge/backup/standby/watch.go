@@ -27,8 +27,6 @@ type ownerState struct {
 	panel     *peer.Panel             // of the latest pact
 	allowance time.Duration           // likewise, for the distance
 	margin    time.Duration           // and for late calls
-	extension time.Duration           // of its first term
-	shed      time.Duration           // the margin that has since been taken off that
 	left      []media.PublicationName // that its sessions may have left
 	unheard   []*peer.Peer            // the arbiters of this pact and earlier ones whose latest calls have failed
 
