@@ -229,6 +229,7 @@ A file describes the code as it was at the time, so a later decision may have re
 
 - [Simulating the whole loop](simulation.md)
 - [Tests that pass every time](steady-tests.md)
+- [The checks on eight cores](checks-on-eight-cores.md)
 - [Simulations that fail by chance](steady-seeds.md)
 - [Fitting the checks into 15 minutes on two cores](ci-time.md)
 - [A manual by task, held to the code and the journal](manual-layout.md)

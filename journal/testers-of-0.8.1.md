@@ -17,7 +17,7 @@ Model testers who wrote none of the code ran the unchanged programs as separate 
 | `drains` | The later fixes of pacts, drains and `check` | 1c94bc4f | 5, of which 3 were new. Four need a mixed fleet | In fleets of one release, every viewer that `check` had room for got in. A rolling upgrade's worst gap was 0.8 s |
 | `views` | The later fixes of the pages | 1c94bc4f | 2, of which one was new | 24 styles of video were no worse in either browser |
 
-No tester has tried what came after 1c94bc4f. That is the fixes for those last three testers' finds and for keeper-4, keeper-5, feeds-5 and record-5, and those of held lines and of a false `busy`.
+No tester has tried what came after 1c94bc4f. That is the fixes for those last three testers' finds and for keeper-4, keeper-5, feeds-5 and record-5, those of held lines and of a false `busy`, and four for seeds that had failed. A model who wrote none of them has read them.
 
 ## Leads that nobody has followed
 
@@ -38,6 +38,7 @@ No tester has tried what came after 1c94bc4f. That is the fixes for those last t
 - By reading: a quoted `SPILLWAY_RECORD` in a Docker file counts as a directory; a reading of a JWKS that fails quickly discards an earlier one; our players that share a barred certificate are refused when they reconnect.
 - Draining the only door with a relay freezes its viewers for 1.2 s, which 69bb8d33 did not in one run.
 - By reading: a backup looks for a sender of the offer's first stream, which the viewer may have dropped. One viewer who presses can starve the routine keyframe requests.
+- By reading: a rendition that begins after a lifecycle rule's cut makes an export with a late start fail again.
 - On a machine that stood still for 5 s, the test of a hidden tab once read a picture with no number.
 
 ## The second reading of changed tests
@@ -51,7 +52,7 @@ Five of those testers read the tests that had been changed, up to 1c94bc4f. No s
 | `an-unproven-path-refuses-migrations`, `a-deep-queue-keeps-collapsing` | These expected failures have become rare, and search 150 and 120 seeds in place of 10. No test holds that gain |
 | The test of a viewer who loses its keyframe | It no longer bounds that request to two frames, since the viewer now has a ration. The ration's own test has its first form again. Its 12 s were chosen after 10 s had failed another test |
 | The expected failure of an edge with a poor link | It now loses 20 to 25% of the packets, since the first form no longer failed often enough. Nothing pins the narrowed link |
-| `a-held-line-costs-a-mover-its-stream` | After its fix it still failed 3 of 80 runs for another cause. The passing schedules have fewer viewers, and the first form is the expected failure `an-added-stream-takes-a-movers-room`. Nobody else has read that change |
+| `a-held-line-costs-a-mover-its-stream` | After its fix it still failed 3 of 80 runs for another cause. The passing schedules have fewer viewers, and the first form is the expected failure `an-added-stream-takes-a-movers-room`. A second reader found them weaker |
 | The tests of a relay's end | None calls `SessionDisowned` apart from `SessionEnded` |
 | `check.test.js` | It no longer reaches a fleet without a packager |
 | `TestARecordingStartsAndStopsWhileItsStreamIsLive` | It judges only the replay without stills |

@@ -29,4 +29,11 @@ In one drain three viewers heard `full`, from edges that used 80 to 95% of their
 **What is left.** An added stream that is playing keeps its room, and does not give way to another viewer's only one. The first form of the schedule had 96 viewers, whose playing streams just filled the other edges, and it still failed 3 runs of 80 for that reason.
 With 108 viewers it is now the known issue `an-added-stream-takes-a-movers-room`. The schedules that must pass have 60 viewers and a thick added stream, as the first case had.
 
+**Two faults of that fix** were found by a model reader, and have been neither reproduced nor mended. No test is expected to fail on them.
+
+- `linesToHold` takes a line without `after=` for one that has never played. The web player gives none for a stream of audio alone, so a commentary that was playing is held. It should also ask for no `heard`, or exempt such streams.
+- A line that opens in `Plan` does not tell the backups. Until the next lease, a crash has the backup hold a line that was playing.
+
+That reader also found the passing schedules weaker than the first form: their check of reopening covers at most four viewers, and passes if none was waiting.
+
 **Tests.** The schedules `held-lines-migrate` and `held-lines-ask-again`, and `TestAMoversHeldLineLetsTheOtherMoversGoFirst`.
