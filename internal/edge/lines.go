@@ -12,12 +12,14 @@ import (
 
 // linesToHold returns the lines of a mover's offer that must not take room from the streams that it, or any other mover, was playing.
 // They are the live ones that it has never played, as when its last edge had no room for them. An edge that could take as many again as it has holds none.
+// A stream of audio alone is never held, since not every client can say that it has played one.
 func (e *Edge) linesToHold(request signal.WatchRequest) (held []int) {
 	if !request.Moved || !request.Open || !slices.ContainsFunc(request.Streams, func(s signal.Subscription) bool { return s.After != nil }) {
 		return nil
 	}
 	for i, wanted := range request.Streams {
-		if wanted.After == nil && e.Live(media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream}) != nil {
+		live := e.Live(media.StreamID{Broadcast: request.Broadcast, Stream: wanted.Stream})
+		if wanted.After == nil && wanted.Heard.Name == 0 && live != nil && !live.SoundOnly() {
 			held = append(held, i)
 		}
 	}

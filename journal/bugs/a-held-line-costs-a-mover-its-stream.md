@@ -14,7 +14,7 @@ Ten viewers have no picture at all from then on, and hear `full` again and again
 **Fix.** A line that its viewer was not playing takes no room from the streams that movers were playing. Both ways of moving end in `Sender.Hold`, which keeps it closed for 5 s and then until there is room. It waits only 2 s at an edge that could take as many viewers again, since a hand-over for balance otherwise began the whole wait anew.
 
 - The snapshot says which lines wait for room. A backup holds them, and leaves them out of the session's price.
-- A mover's offer is granted with the live streams held for which it has no `after=`, and the answer lists them as keyless. An edge that could take as many viewers again holds none.
+- A mover's offer is granted with the live streams held for which it has neither `after=` nor `heard=`, and the answer lists them as keyless. An edge that could take as many viewers again holds none.
 
 The snapshot alone mended migrations. With migration off, 3 or 4 viewers of 32 still lost their stream in 4 seeds of 4.
 
@@ -29,11 +29,13 @@ In one drain three viewers heard `full`, from edges that used 80 to 95% of their
 **What is left.** An added stream that is playing keeps its room, and does not give way to another viewer's only one. The first form of the schedule had 96 viewers, whose playing streams just filled the other edges, and it still failed 3 runs of 80 for that reason.
 With 108 viewers it is now the known issue `an-added-stream-takes-a-movers-room`. The schedules that must pass have 60 viewers and a thick added stream, as the first case had.
 
-**Two faults of that fix** were found by a model reader, and have been neither reproduced nor mended. No test is expected to fail on them.
+**Two faults of that fix** were found by a model reader. Both were then reproduced and mended.
 
-- `linesToHold` takes a line without `after=` for one that has never played. The web player gives none for a stream of audio alone, so a commentary that was playing is held. It should also ask for no `heard`, or exempt such streams.
-- A line that opens in `Plan` does not tell the backups. Until the next lease, a crash has the backup hold a line that was playing.
+- `linesToHold` took a line without `after=` for one that had never played. The web player gives none for a stream of audio alone, so a commentary that was playing was held.
+  A line with `heard=` now counts as played. The player gives that only if its browser shows the publication's name, so a stream of audio alone is never held. One that was waiting for room therefore takes its room from the movers, which is little.
+- A line that opened in `Plan` did not tell the backups. Until the next lease, a crash had the backup hold a line that was playing, in 5 seeds of 6. They are now told at once.
+  They are still not told at once when a line whose stream the edge had to fetch finds no room. That was read from the code, and not reproduced.
 
 That reader also found the passing schedules weaker than the first form: their check of reopening covers at most four viewers, and passes if none was waiting.
 
-**Tests.** The schedules `held-lines-migrate` and `held-lines-ask-again`, and `TestAMoversHeldLineLetsTheOtherMoversGoFirst`.
+**Tests.** The schedules `held-lines-migrate`, `held-lines-ask-again` and `opened-line-migrates`, `TestAMoversHeldLineLetsTheOtherMoversGoFirst` and `TestAMoverIsHeldOnlyOnVideoThatItHasNotPlayed`.
