@@ -1,6 +1,7 @@
 package bwe
 
 import (
+	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -9,7 +10,8 @@ import (
 
 const (
 	// keptTrains covers the trains of 640 ms at the shortest interval, and of 3 s at a usual one.
-	keptTrains = 128
+	// Most links have far fewer under way, so a ledger has room for firstTrains, and doubles that as it must.
+	keptTrains, firstTrains = 128, 16
 	// keptWords holds a bit for each of the last 4,096 packets.
 	keptWords = 64
 	// keptPackets leaves out the word that is being reused.
@@ -118,8 +120,9 @@ func (a *absences) has(seq repair.Seq) (absent, lost bool) {
 // ledger matches feedback to the trains that were sent.
 type ledger struct {
 	sent           repair.Seq // one past the last number sent
-	oldest, newest uint32     // trains[oldest:newest], modulo keptTrains, await feedback
+	oldest, newest uint32     // the numbers of the trains that await feedback
 	oldestAt       mono.Time  // when the first of them left
+	trains         []train    // a ring of those, whose length is a power of two
 
 	reported  repair.Seq // one past the last number that feedback has passed
 	reference int64      // the viewer's clock in referenceUnit, unwrapped
@@ -127,16 +130,20 @@ type ledger struct {
 	open      result     // the train that feedback has reached; none if it has no packets
 
 	absences absences
-	trains   [keptTrains]train
 }
+
+func (g *ledger) train(number uint32) *train { return &g.trains[number&uint32(len(g.trains)-1)] }
 
 func (g *ledger) add(t train) {
 	if g.oldest == g.newest {
 		g.oldestAt = t.sentAt
 	}
 	// Feedback that lags by more than is kept would never reach a train, if the oldest made way.
-	if g.newest-g.oldest < keptTrains {
-		g.trains[g.newest%keptTrains] = t
+	if waiting := int(g.newest - g.oldest); waiting < keptTrains {
+		if waiting == len(g.trains) {
+			g.trains = slices.Concat(g.trains, g.trains) // each train is then in its place in the longer ring too
+		}
+		*g.train(g.newest) = t
 		g.newest++
 	}
 	g.sent = t.end()
@@ -156,7 +163,7 @@ func (g *ledger) idleAt(at mono.Time, rate float64) mono.Time {
 		at = max(at, open.sentAt).Add(timeFor(open.share(int32(open.end()-g.reported)), rate))
 	}
 	for i := g.oldest; i != g.newest; i++ {
-		t := &g.trains[i%keptTrains]
+		t := g.train(i)
 		at = max(at, t.sentAt).Add(timeFor(int(t.bytes), rate))
 	}
 	return at
@@ -245,13 +252,13 @@ func (g *ledger) advance(seq repair.Seq, done func(*result)) bool {
 			done(&g.open)
 		}
 		g.open = result{}
-		next := &g.trains[g.oldest%keptTrains]
+		next := g.train(g.oldest)
 		if g.oldest == g.newest || seq < next.first {
 			return false
 		}
 		g.open.train = *next
 		g.oldest++
-		g.oldestAt = g.trains[g.oldest%keptTrains].sentAt
+		g.oldestAt = g.train(g.oldest).sentAt
 	}
 	return true
 }

@@ -7,8 +7,8 @@
 // Policers and cross traffic do not show in a train, so a standing queue or heavy loss lowers the budget
 // further, for a time that grows with every relapse, and then until a probe gets through.
 //
-// A Link is a state machine of one goroutine. It does no I/O and does not
-// allocate. Rates are in bit/s.
+// A Link is a state machine of one goroutine. It does no I/O, and allocates only
+// when more trains are under way than ever before. Rates are in bit/s.
 package bwe
 
 import (
@@ -73,6 +73,7 @@ func NewLink(now mono.Time, seed uint64, transportCC bool) *Link {
 	return &Link{
 		transportCC: transportCC, patientTill: mono.Never,
 		pacer: newPacer(now), delays: delays{roughness: usualJitter / roughJitters}, limit: newLimit(seed), reports: reports{since: now},
+		ledger: ledger{trains: make([]train, firstTrains)},
 	}
 }
 

@@ -6,6 +6,6 @@ import "spillway.example/spillway/internal/base/prefetch"
 func (l *Link) Prefetch() {
 	g := &l.ledger
 	prefetch.Until(l, &g.absences.words)
-	prefetch.Value(&g.trains[g.oldest%keptTrains])
-	prefetch.Value(&g.trains[g.newest%keptTrains])
+	prefetch.Value(g.train(g.oldest))
+	prefetch.Value(g.train(g.newest))
 }

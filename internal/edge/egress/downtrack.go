@@ -82,7 +82,7 @@ type sentFrame struct {
 	*media.Frame
 	first     repair.Seq
 	timestamp uint32
-	delay     playoutDelay // as of its first sending; kept only for keyframes
+	delay     playoutDelay // as of its first sending; kept only for the keyframes of an exact track
 }
 
 func newTrack(offered offer.Line) DownTrack {
@@ -100,7 +100,7 @@ func NewVideoTrack(offered offer.Line) DownTrack {
 	l := newTrack(offered)
 	l.history.historyRing, l.delayID, l.turnID = new(historyRing), offered.PlayoutDelay, offered.Orientation
 	if slices.ContainsFunc(offered.All(), func(f offer.Format) bool { return f.RTXPayloadType == 0 }) {
-		l.exact, l.unpadded, l.numberID = true, true, 0
+		l.exact, l.unpadded, l.numberID, l.history.delays = true, true, 0, new([historyFrames]playoutDelay)
 	}
 	return l
 }

@@ -9,25 +9,26 @@ import (
 )
 
 // historyFrames covers two seconds at 60 frames a second. A later repair is of no use to a live viewer.
-const historyFrames = 128
+// One more would put a ring, with the allocator's header, in the size class above 2 kB.
+const historyFrames = 127
 
-// history is a track's latest frames. They are shared, so it costs 18 bytes a frame and nothing per packet.
+// history is a track's latest frames. They are shared, so it costs 16 bytes a frame and nothing per packet.
 type history struct {
 	*historyRing // nil on an audio track
 	count        uint
+	delays       *[historyFrames]playoutDelay // of its keyframes; nil unless the track is exact
 }
 
 // historyRing is a third of a viewer's memory. Its pointers come first, because the collector reads up to the last.
 type historyRing struct {
 	frames [historyFrames]*media.Frame
 	marks  [historyFrames]struct{ first, timestamp uint32 }
-	delays [historyFrames]playoutDelay // written only for keyframes
 }
 
 func (h *history) add(f sentFrame) {
 	at := h.count % historyFrames
 	h.frames[at], h.marks[at].first, h.marks[at].timestamp = f.Frame, uint32(f.first), f.timestamp
-	if f.Key {
+	if f.Key && h.delays != nil {
 		h.delays[at] = f.delay
 	}
 	h.count++
@@ -38,7 +39,11 @@ func (h *history) find(seq repair.Seq) sentFrame {
 	kept := int(min(h.count, historyFrames))
 	newest := func(back int) sentFrame {
 		at := (h.count - 1 - uint(back)) % historyFrames
-		return sentFrame{h.frames[at], seq + repair.Seq(int32(h.marks[at].first-uint32(seq))), h.marks[at].timestamp, h.delays[at]}
+		f := sentFrame{Frame: h.frames[at], first: seq + repair.Seq(int32(h.marks[at].first-uint32(seq))), timestamp: h.marks[at].timestamp}
+		if h.delays != nil {
+			f.delay = h.delays[at]
+		}
+		return f
 	}
 	if back := sort.Search(kept, func(back int) bool { return newest(back).first <= seq }); back < kept {
 		return newest(back)

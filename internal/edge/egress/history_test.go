@@ -3,8 +3,10 @@ package egress
 import (
 	"testing"
 
+	"spillway.example/spillway/internal/base/testkit"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/repair"
+	"spillway.example/spillway/internal/rtc/offer"
 )
 
 // A repair must equal what it repairs, also once a session has sent more packets than 32 bits count.
@@ -26,5 +28,12 @@ func TestHistoryFindsFramesAcrossTheWrapOfItsNumbers(t *testing.T) {
 				t.Fatalf("packet %d: got %+v, want %+v", seq, got, want)
 			}
 		}
+	}
+}
+
+func TestAVideoTracksHistoryTakesTwoKilobytes(t *testing.T) {
+	var l DownTrack
+	if bytes := testkit.BytesPerRun(1000, func() { l = NewVideoTrack(offer.Line{}) }); bytes > 2100 || !l.video() {
+		t.Errorf("it takes %d bytes", bytes)
 	}
 }
