@@ -27,8 +27,9 @@ const (
 	// A heap of over smallHeap grows further anyway, so large edges take no more memory for this (journal/rare-collections.md).
 	busyShards, busyLasts, busyHeap = 0.25, time.Minute, 224 << 20
 	smallHeap                       = busyHeap * 100 / (100 + garbagePercent)
-	// The heap of a node with many streams may grow by streamsGarbage.
-	streamsGarbage = 48 << 20
+	// The beats of many streams make garbage all the time, as do a front door's offers, and a small heap would be collected
+	// up to ten times a second. So the heap of such a node may grow by steadyGarbage.
+	steadyGarbage = 48 << 20
 
 	// It is a rush if rushJoins for each core, or mostJoins in all, come within rushLooks, which take half a second.
 	// Their handshakes are done within rushLasts.
@@ -121,8 +122,8 @@ func steerCollector(ctx context.Context, edge *node.Node, heap *hugepages.Heap) 
 		case newcomersRush:
 			percent = fillingPercent(live, seats-viewers)
 		}
-		if edge.HasManyStreams() { // their beats make garbage all the time, and a small heap would be collected ten times a second
-			percent = max(percent, growthPercent(live, streamsGarbage))
+		if edge.HasManyStreams() || edge.OnlyDoor() {
+			percent = max(percent, growthPercent(live, steadyGarbage))
 		}
 		if percent != set {
 			set = percent

@@ -76,6 +76,9 @@ func (c *nodeCommand) Run(ctx context.Context, log *slog.Logger, lines *logqueue
 		heap = hugepages.Use(heapForFrames + seats*heapPerSeat)
 		go favourShards(ctx, running, log)
 	}
+	if running.OnlyDoor() {
+		go steerThreads(ctx)
+	}
 	if os.Getenv("GOGC") == "" {
 		go steerCollector(ctx, running, heap)
 	}

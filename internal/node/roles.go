@@ -172,5 +172,8 @@ func (n *Node) Carried() (streams []media.StreamID) {
 	return streams
 }
 
+// OnlyDoor reports whether the node has no role that carries media.
+func (n *Node) OnlyDoor() bool { return len(n.trees) == 0 }
+
 // HasManyStreams reports whether the fleet is selective.
 func (n *Node) HasManyStreams() bool { return n.survey.Census.Load() != nil }
