@@ -77,3 +77,8 @@ What stands between this and a pass:
 - **3,125 viewers froze within one session,** on many edges, and 2,123 had a second gap at the origin's death.
 - **2,615 had too low a bitrate,** and 0.55% left a healthy edge. Neither was traced.
 - **212 had no video for the rest of the run.** The judge excuses 192 that no surviving backup covered. The other 20 break P5.
+
+## A third question, written before its run
+
+Movers now get their keyframe sooner in the simulation. Is a dead edge's gap within its limit with 14ed9b3f? Why do viewers freeze within a session, get too low a bitrate, or leave a healthy edge? The last run's records were not kept, and its causes need 80 real edges with 5,000 viewers each.
+The run also gives what an idle edge and a join cost before the work on speed. It runs once, with seed 1, under the same rules, and the nodes of four machines are profiled.
