@@ -2,6 +2,8 @@ package audience
 
 import (
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
 	"time"
 
 	"spillway.example/spillway/internal/base/hugepages"
@@ -46,3 +48,22 @@ func PrepareHeap(viewers int, https bool, watching time.Duration) *Heap {
 
 // Wait returns when the kernel has backed the memory. That is slow in a virtual machine whose host has yet to back it too.
 func (h *Heap) Wait() { <-h.backed }
+
+// CollectOnlyWhenFull collects now, and next when the heap has used up its room. Go would also collect after two minutes,
+// which in a longer run makes every machine lag at the same moment. It has no such timer while its percentage is off,
+// so a memory limit stands in for that until the next collection.
+func CollectOnlyWhenFull() {
+	runtime.GC()
+	sizes := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(sizes)
+	percent := debug.SetGCPercent(-1)
+	if percent < 0 {
+		return
+	}
+	limit, goal := debug.SetMemoryLimit(-1), int64(sizes[0].Value.Uint64())
+	debug.SetMemoryLimit(min(limit, goal+goal/8)) // it also counts stacks and the collector's own memory
+	runtime.AddCleanup(new(*byte), func(percent int) {
+		debug.SetMemoryLimit(limit)
+		debug.SetGCPercent(percent)
+	}, percent)
+}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -108,7 +107,9 @@ func onMachine(ctx, ready context.Context, s *scenario.Scenario, self Machine, l
 	if err != nil {
 		return nil, err
 	}
-	runtime.GC() // Go also collects after two minutes without a collection, and this puts that as late as it can be
+	if heap != nil {
+		audience.CollectOnlyWhenFull()
+	}
 
 	p := &play{scenario: s, start: start, fleet: fleet, load: load, progress: local.Progress}
 	if err := p.openOn(ctx, m, visits, heap); err != nil {
