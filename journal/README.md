@@ -217,6 +217,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [The event and the breadth test at 400,000 viewers, with backups](four-hundred-thousand.md)
 - [The event, the breadth test and a lost zone, on many machines](half-a-million.md)
 - [Where the event's time goes](where-the-time-goes.md)
+- [The event with 400,000 viewers, before and after the work on speed](the-event-at-400000.md)
 - [A late renewal is nudged](nudges.md)
 - [The outside check](outside-check.md)
 - [The outside check of 0.8](outside-check-0.8.md)

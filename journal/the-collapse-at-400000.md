@@ -82,3 +82,33 @@ What stands between this and a pass:
 
 Movers now get their keyframe sooner in the simulation. Is a dead edge's gap within its limit with 14ed9b3f? Why do viewers freeze within a session, get too low a bitrate, or leave a healthy edge? The last run's records were not kept, and its causes need 80 real edges with 5,000 viewers each.
 The run also gives what an idle edge and a join cost before the work on speed. It runs once, with seed 1, under the same rules, and the nodes of four machines are profiled.
+
+### The answer
+
+**It is 97.27% clean, and void for one lab that lagged by 618 ms.** The machines were Zen 4, and `fit` left out 2 of 102. Hosts stole 5 to 8% of the machines' time. The gap at an edge's death was 2.65 s at p99, and at the origin's 0.90 s. 0.30% left a healthy edge.
+P1 broke 19 times, on the wires of witnesses whose packets crossed the network. P6 broke 735 times, P7 twice, and P4 and P5 once each. The run took 56 core-hours.
+
+| Viewers, of 10,913 that were not clean | What happened | Whose doing |
+|---|---|---|
+| 3,746 | They fell to a lower layer in the loss burst, and stayed there for 20 to 40 s | Ours |
+| About 2,500 | They were on two of the 13 edges that failed. Each gap was over 1 s, since those edges had the long term | The term's price |
+| About 1,800 | They froze for just over 1 s in the loss burst, on all edges alike | Ours, in part |
+| About 1,100 | They had a gap of over 1 s at the origin's death, mostly after one at an edge's | Ours |
+| About 1,100 | They froze as the surge ended at one edge on a slow machine | The machine's |
+| About 700 | Their edge's machine passed 70,000 packets a second or more, which is about what its network can | The machine's |
+
+The rows overlap a little. Of the 1,487 moves from healthy edges, about 650 were from one edge whose host took 3.5 of its 8 cores for 3 s.
+
+| Phase | Viewers who waited | Their wait: median; p99 | Machines through: half; 90%; last | Edges | The lab | Others | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| 85% join in 60 s | 339,873 | 203; 331 ms | 60.23; 60.27; 60.35 s | 11% | 8% | 12% | 5% | 63% |
+| 15% join in 10 s | 59,875 | 245; 783 ms | 10.35; 10.65 s; never | 19% | 13% | 16% | 7% | 45% |
+| Two edges are killed | 8,533 | 2.53; 2.75 s | 2.78; 2.79; 2.79 s | 4% | 9% | 18% | 7% | 61% |
+| Two edges restart | 9,179 | 1.50; 1.76 s | 2.01; 2.09; 2.09 s | 13% | 11% | 21% | 9% | 45% |
+| 10 s of loss and keyframe requests | 114,398 | 0.57; 1.09 s | 10.30; 10.70; 11.80 s | 17% | 14% | 13% | 7% | 49% |
+| Eight edges fall silent | 41,862 | 1.49; 2.11 s | 2.10 s; never; never | 10% | 11% | 17% | 7% | 55% |
+| The active origin dies | 399,806 | 663; 903 ms | 0.93; 5.68; 7.01 s | 18% | 13% | 15% | 8% | 45% |
+
+A machine is never through if one stock player stays dark. Here 173 had lost their edge together with both backups.
+
+From 2 to 6 s an edge took 0.52 cores, and its machine passed 11,900 packets a second. A join cost its edge 2.4 ms and its door 2.2. The first is the fall in the edges' time when the joins stop at 60 s, and the second is the doors' time from 10 to 58 s, less what they take with no offers.

@@ -16,3 +16,43 @@ Each of the large ones gets two edges, a door and as many viewers as the pilot s
 
 The machines were of processor family 25. Three of 8 cores each had 2,200 viewers, which is what 400,000 would need. The run was void, since one lab lagged by 398 ms, and 62% were clean. Those machines peaked at 6.5 to 6.8 cores, of which the lab's viewers took more than the edges.
 So **these machines cannot carry 400,000 validly.** The large run gets 1,860 viewers for each machine, which 0.7.0 once carried in a valid run. That is 379,000 if `fit` leaves none out.
+
+## The first run
+
+`fit` left out six large machines, which lost 5.7, 7.6, 7.9, 8.2, 17.7 and 24.9%. So the run had 368,280 viewers on 396 edges, 198 doors and 50 relays, which is 92% of the full size. The processors were of family 25 with AVX-512, which makes them Zen 4. The hosts stole 1% of the machines' time in all, and one took 44% of its machine for a second.
+
+**The run is void, since 16 labs lagged by 302 to 511 ms, and it failed.** 99.07% were clean. It missed one threshold: the gap at an edge's death was 3.2 s at p99, against 2.5. P1 to P3 held over 4,061 million frames. P4 broke 1,332 times, P7 96 times, and P5 and P6 once each.
+
+A live event has a cost and not a duration. With all seated, from 72 to 76 s, the edges took **404 cores. The limit is 182,** so they took 2.2 times that. The limit is the benchmark's floor on Zen 3, which only seals, sends and reads feedback: 493 µs for a viewer's second, times the audience.
+
+The table is from `spillway-lab check --phases`. Its columns, and how its limits are counted, are [as before](where-the-time-goes.md#the-table). No machine spent a measurable time on its disk.
+
+| Phase | Viewers who waited | Their wait: median; p99 | Its limit | Machines through: half; 90%; last | Computing | Sending | The lab's viewers | Others | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 85% join in 60 s | 312,920 | 237; 319 ms | 160 ms | 60.22; 60.27; 64.37 s | 7% | 11% | 17% | 5% | 1% | 58% |
+| 15% join in 10 s | 55,130 | 249; 391 ms | 160 ms | 10.22; 10.27 s; never | 11% | 17% | 31% | 5% | 1% | 35% |
+| Two edges are killed | 1,609 | 1.63; 1.71 s | 0.1 s | 1.71; 1.71; 1.71 s | 7% | 9% | 21% | 7% | 1% | 56% |
+| Two edges restart | 1,689 | 1.70; 3.30 s | 0.1 s | 1.79; 3.34; 3.34 s | 12% | 13% | 25% | 8% | 2% | 40% |
+| 8 s of loss and keyframe requests | 34,817 | 0.37; 1.18 s | 40 ms | 8.11; 8.65; 9.47 s | 12% | 15% | 34% | 4% | 1% | 33% |
+| 6 s of loss into all edges | 4,066 | 0.36; 1.52 s | 2 ms | 4.82; 6.12; 7.25 s | 11% | 15% | 33% | 4% | 1% | 36% |
+| An edge is paused | 931 | 1.65; 1.73 s | 0.1 s | 1.75; 1.75; 1.75 s | 7% | 11% | 21% | 7% | 1% | 53% |
+| Eight edges fall silent | 7,440 | 1.70; 2.11 s | 0.1 s | 1.93; 2.25; 2.25 s | 10% | 12% | 27% | 8% | 1% | 43% |
+| A relay dies | 5,464 | 0.36; 1.47 s | 20 ms | 0.90; 1.30; 2.61 s | 10% | 17% | 33% | 4% | 1% | 34% |
+| The active origin dies | 368,275 | 0.78; 1.04 s | 0.1 s | 1.13; 1.36; 2.72 s | 9% | 12% | 23% | 3% | 1% | 51% |
+
+| Phase | Why the last machine was last |
+|---|---|
+| The first joins, the loss into edges, and the relay | A slower machine, the same in all three. Its edges took a sixth more than the median and waited 1.3 to 1.8 s for a core for each second that they ran. They lowered layers, and refused 264 viewers as `full`, which is where P4 broke |
+| The surge | A fault. Three viewers never got a picture. The judge excuses them, as it does stock players whose edge dies in their handshake |
+| The restart | Waiting for others. The machine was 44% idle, and all of that edge's viewers waited for 3.3 s. The pilot had the same |
+| Loss and keyframe requests | Its host stole 26% |
+| Eight edges fall silent; the origin | They were 35 to 40% idle, like the others, so they waited too |
+
+**What we chose by it.**
+
+1. In every failover the machines were a third to a half idle, so the time goes to waiting.
+2. In the calm they were busy enough to make the slowest one fail. Half of an edge's time was in the kernel's sends, 13% in sealing, 8% in reading feedback, and about 3% in the feed. Every edge was about a third busy, and so ticked often. The lab pays for each of those sends too.
+3. An edge took 0.28 cores in its first two seconds, and a door 0.028 cores with no offers. An offer cost a door 3.3 ms.
+4. 25 labs had their worst lag at 115 s, and six of those voided the run. That is two minutes after their last collection, when Go forces one. The lab now turns that timer off.
+
+The pilot and this run took 2 and 198 core-hours.
