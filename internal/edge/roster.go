@@ -1,12 +1,14 @@
 package edge
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
 
 	"spillway.example/spillway/internal/base/prefetch"
+	"spillway.example/spillway/internal/media"
 )
 
 // fetchAhead is how many viewers ahead a walk through them prefetches.
@@ -25,7 +27,8 @@ type roster struct {
 	mu        sync.Mutex
 	viewers   []*viewer // with those who have left since the last sweep
 	bySession map[string]*viewer
-	numbered  []bool // the seat numbers that those viewers have
+	numbered  []bool                 // the seat numbers that those viewers have
+	watching  map[media.StreamID]int // how many of them were last seen to watch each stream
 }
 
 // seat opens a viewer's session, if fewer than limit seats are taken.
@@ -146,6 +149,35 @@ func (r *roster) all() (viewers []*viewer) {
 	return viewers
 }
 
+// audiences returns the number of viewers of each stream. A shard never takes the lock, so its changes are found here.
+func (r *roster) audiences() map[media.StreamID]int {
+	r.each(func(v *viewer) { r.recount(v, v.entry.streams.Load()) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.watching)
+}
+
+// recount has a viewer count for some streams, or for none. The caller holds the lock.
+func (r *roster) recount(v *viewer, streams *[]media.StreamID) {
+	if streams != v.entry.counted {
+		r.count(v.entry.counted, -1)
+		r.count(streams, 1)
+		v.entry.counted = streams
+	}
+}
+
+func (r *roster) count(streams *[]media.StreamID, viewers int) {
+	if streams == nil {
+		return
+	}
+	if r.watching == nil {
+		r.watching = map[media.StreamID]int{}
+	}
+	for _, id := range *streams {
+		addCount(r.watching, id, viewers)
+	}
+}
+
 // each visits the viewers, oldest first, and sweeps out those who have left. The control loop calls it several times a second.
 func (r *roster) each(visit func(*viewer)) {
 	r.mu.Lock()
@@ -153,7 +185,7 @@ func (r *roster) each(visit func(*viewer)) {
 	ahead := r.viewers[min(fetchAhead, len(r.viewers)):]
 	r.viewers = slices.DeleteFunc(r.viewers, func(v *viewer) bool {
 		if len(ahead) > 0 {
-			prefetch.Value(&ahead[0].entry.left)
+			prefetch.Until(&ahead[0].entry, &ahead[0].entry.charge)
 			prefetch.Value(&ahead[0].seating.seated)
 			ahead = ahead[1:]
 		}
@@ -162,6 +194,7 @@ func (r *roster) each(visit func(*viewer)) {
 				delete(r.bySession, id)
 			}
 			r.numbered[v.seating.number] = false
+			r.recount(v, nil)
 			return true
 		}
 		visit(v)

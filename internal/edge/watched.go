@@ -17,14 +17,8 @@ import (
 
 // Watched lists the streams that the edge needs: those of its viewers, and of the sessions that it backs up. It also lists its larger audiences.
 func (e *Edge) Watched() (streams []media.StreamID, audiences []affinity.Audience) {
-	viewers := map[media.StreamID]int{}
-	e.roster.each(func(v *viewer) {
-		for _, id := range *v.entry.streams.Load() {
-			viewers[id]++
-		}
-	})
 	capacity := e.capacity()
-	for id, count := range viewers {
+	for id, count := range e.roster.audiences() {
 		streams = append(streams, id)
 		if size := affinity.Size(count) * affinity.OneEdge / affinity.Size(capacity); size >= affinity.LeastCounted {
 			audiences = append(audiences, affinity.Audience{Stream: id, Size: size})
