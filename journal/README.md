@@ -137,6 +137,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A zero-copy send ring](zero-copy-ring.md)
 - [What a join costs](join-cost.md)
 - [Saving sends only when the processor is short](short-tick-and-padding.md)
+- [A half-empty edge pads by degrees](padding-by-degrees.md)
 - [Relays and origins on many cores](relays-on-many-cores.md)
 - [What a relay can receive](relay-intake.md)
 - [What each feature costs, against 0.6.0](feature-costs.md)

@@ -145,3 +145,22 @@ func TestWithoutPaddingTheMixCostsLittleMoreThanItsHeaders(t *testing.T) {
 		}
 	}
 }
+
+func TestALittlePaddingSavesManySendsAndKeepsToItsShare(t *testing.T) {
+	measure := func(padding Padding) (m meter) {
+		var batch Batch
+		v := newMixViewer(3)
+		v.account.Padding = padding
+		for v.now < 20*time.Second {
+			v.tick(&batch, &m, 40*time.Millisecond)
+		}
+		return m
+	}
+	bare := measure(PadNothing)
+	for percent, mostSends := range map[Padding]float64{1: 0.7, 4: 0.4} {
+		m := measure(percent)
+		if sends, wire := float64(m.sends)/float64(bare.sends), float64(m.wire)/float64(bare.wire); sends > mostSends || wire > 1+float64(percent)/100 {
+			t.Errorf("with %d%%: %.2f times the sends, and %.3f times the bytes", percent, sends, wire)
+		}
+	}
+}

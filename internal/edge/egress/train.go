@@ -1,12 +1,13 @@
 package egress
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
 
 const (
-	// paddingPercent is the share of its bytes that a session may spend on padding.
+	// paddingPercent is the usual share of its bytes that a session may spend on padding.
 	// With all headers, 7 Mbit/s of media then takes under 1.15 times that on the wire.
 	paddingPercent = 8
 	// Thin layers have frames of every size, and on that share would take more sends than thick ones.
@@ -14,34 +15,33 @@ const (
 	mostSaved, mostOwed = 64_000, 8000
 	// trainPackets of the largest size fill one segmented send.
 	trainPackets = 54
-	// Any session pads by leastPrice bytes to save a send, and by a share of its savings more.
+	// A session with the usual share pads by leastPrice bytes to save a send, and any by a share of its savings more.
 	leastPrice, savingsShare = maxPadding, 16
 )
 
-// Padding says how many bytes a session may spend on saving sends.
-type Padding uint8
+// Padding is the percentage of its bytes that a session may spend on saving sends. Zero stands for the usual one.
+type Padding int8
 
-// The choices of padding.
+// Some amounts of padding.
 const (
-	PadWithinBudget Padding = iota // paddingPercent
-	PadFreely                      // freePaddingPercent
-	PadNothing                     // only the few bytes by which nearly equal packets differ
+	PadWithinBudget Padding = 0 // paddingPercent
+	PadFreely       Padding = freePaddingPercent
+	PadNothing      Padding = -1 // only the few bytes by which nearly equal packets differ
 )
+
+func (p Padding) percent() int { return max(int(cmp.Or(p, paddingPercent)), 0) }
 
 // price returns how many bytes of padding the session would rather have than another send.
 func (a *Account) price() int32 {
 	if a.Padding == PadNothing {
 		return runSpread
 	}
-	return leastPrice + int32(max(a.padding, 0))/savingsShare
+	least := leastPrice * min(a.Padding.percent(), paddingPercent) / paddingPercent
+	return int32(max(least, runSpread) + max(a.padding, 0)/savingsShare)
 }
 
 func (a *Account) settle(gathered, sent int) {
-	percent := paddingPercent
-	if a.Padding == PadFreely {
-		percent = freePaddingPercent
-	}
-	a.padding = min(max(a.padding+gathered*percent/100-(sent-gathered), -mostOwed), mostSaved)
+	a.padding = min(max(a.padding+gathered*a.Padding.percent()/100-(sent-gathered), -mostOwed), mostSaved)
 }
 
 // slot is a run's place in the order of sending. It holds no pointer, so that moving it costs nothing during a garbage collection.

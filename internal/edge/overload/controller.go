@@ -64,6 +64,7 @@ type Decision struct {
 	Joins             float64 // a second, that the edge can afford; zero if there is no limit
 	Spare             Spare   // what they may book of a stated path
 	Pad               bool    // processor time is short and bits are not, so packets are padded to save sends
+	Thrift            int     // short of that, the percentage of padding for links that have room to spare
 
 	// MoversPath is what the viewers' lowest layers may take of the path before movers are refused. It is infinite where there is no limit.
 	MoversPath Rate
@@ -167,9 +168,7 @@ func (c *Controller) Step(now mono.Time, s *Sample) (d Decision) {
 	d.PathShort, d.ProcessorBusy = t.wanted[bits] >= p.admit()[bits] || t.wanted[packets] >= admitLimit[packets], t.wanted[processor]
 	d.PathBusy = max(t.wanted[bits], t.wanted[packets])
 	d.Demand = max(t.wanted[bits]/p.admit()[bits], t.wanted[packets]/p.admit()[packets], t.wanted[processor]/p.admit()[processor])
-	c.tick = tickFor(viewers/len(s.Shards), d.ProcessorBusy)
-	c.savingSends = d.ProcessorBusy >= padFrom || c.savingSends && d.ProcessorBusy >= padUntil
-	d.Tick, d.Pad = c.tick, c.savingSends && p.fitsPadding(t.wanted)
+	c.saveSends(&d, viewers/len(s.Shards), p.fitsPadding(t.wanted))
 
 	heard := Rate{Packets: c.received * float64(viewers)}
 	c.measureExtra(s, t.sending.atLeast(t.allotted).Plus(heard), handshake.Times(float64(t.connecting)))

@@ -19,11 +19,40 @@ const (
 	stretchFrom, stretchTo = 0.5, 0.8
 	// Padding begins at padFrom of the processor. It saves up to a third of that, so it ends only below padUntil.
 	padFrom, padUntil = 0.5, 0.3
+	// The first percent of padding saves a third of the sends, and the last of mostPadding a twentieth. So between these loads a shard
+	// takes up padding by degrees, on links that have room for it, and its tick grows as if each viewer were still to get tickPerViewer.
+	thriftFrom, thriftTo = 0.2, 0.4
+	mostPadding          = 8 // percent
+	// With fewer viewers, a shard's time goes on short ticks, which hold too few frames for padding to join.
+	thriftViewers = int(usualTick / tickPerViewer / 2)
 )
 
+// thriftFor returns how far a shard should go to save sends before it is short of time, from 0 to 1.
+func thriftFor(viewers int, busy float64) float64 {
+	if viewers < thriftViewers {
+		return 0
+	}
+	return progress(busy, thriftFrom, thriftTo)
+}
+
 // tickFor returns how often to serve each of a shard's viewers, who take so large a share of the processor.
-func tickFor(viewers int, busy float64) time.Duration {
-	tick := max(min(tickScale*time.Duration(math.Sqrt(float64(viewers))), tickPerViewer*time.Duration(viewers), usualTick), shortestTick)
-	stretch := min(max((busy-stretchFrom)/(stretchTo-stretchFrom), 0), 1)
-	return tick + time.Duration(stretch*float64(LongestTick-tick))
+func tickFor(viewers int, busy, thrift float64) time.Duration {
+	thrifty := max(min(tickPerViewer*time.Duration(viewers), usualTick), shortestTick)
+	tick := max(min(tickScale*time.Duration(math.Sqrt(float64(viewers))), thrifty), shortestTick)
+	tick += time.Duration(thrift * float64(thrifty-tick))
+	return tick + time.Duration(progress(busy, stretchFrom, stretchTo)*float64(LongestTick-tick))
+}
+
+// progress returns how far a value has come between two others, from 0 to 1.
+func progress(value, from, to float64) float64 { return min(max((value-from)/(to-from), 0), 1) }
+
+// saveSends decides the tick and the padding, for so many viewers on each shard. An edge whose bits are short spends none on that.
+func (c *Controller) saveSends(d *Decision, viewers int, bitsToSpare bool) {
+	thrift := 0.0
+	if bitsToSpare {
+		thrift = thriftFor(viewers, d.ProcessorBusy)
+	}
+	c.tick = tickFor(viewers, d.ProcessorBusy, thrift)
+	c.savingSends = d.ProcessorBusy >= padFrom || c.savingSends && d.ProcessorBusy >= padUntil
+	d.Tick, d.Pad, d.Thrift = c.tick, c.savingSends && bitsToSpare, int(math.Ceil(thrift*mostPadding))
 }

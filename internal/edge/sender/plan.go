@@ -158,13 +158,16 @@ func (tx *Sender) fallCanWait(now mono.Time, s *stream) bool {
 
 // padding returns how much the viewer's packets may be padded to save sends.
 func (tx *Sender) padding(now mono.Time) egress.Padding {
-	switch {
-	case !tx.shared.Decided().Pad || tx.shared.Tariff.Unpadded:
-		return egress.PadNothing
-	case tx.demand.lowered() > 0 && tx.link.Roomy(now):
+	switch d, roomy := tx.shared.Decided(), tx.link.Roomy(now); {
+	case tx.shared.Tariff.Unpadded:
+	case d.Pad && roomy && tx.demand.lowered() > 0:
 		return egress.PadFreely
+	case d.Pad:
+		return egress.PadWithinBudget
+	case d.Thrift > 0 && roomy:
+		return egress.Padding(d.Thrift)
 	}
-	return egress.PadWithinBudget
+	return egress.PadNothing
 }
 
 // choices appends the running layers up to the wanted one, or else the lowest that runs.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/egress"
 	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/lab/link"
 )
@@ -43,5 +44,17 @@ func TestAnUpgradeThatIsTakenBackJustBeforeItsKeyframeIsNotMade(t *testing.T) {
 	usual := riseTime(time.Hour)
 	if rose := riseTime(usual - 20*ms); usual == 0 || rose != 0 {
 		t.Errorf("it rises after %v as a rule, and did after %v", usual, rose)
+	}
+}
+
+func TestAnEdgeThatIsNotYetShortOfTimePadsOnlyForLinksWithRoomToSpare(t *testing.T) {
+	t.Parallel()
+	for rate, want := range map[link.Rate]egress.Padding{100e6: 3, 8e6: egress.PadNothing} {
+		r := sitting{cameras: []camera{fullGame}, link: link.Settings{Delay: 20 * ms, Rate: rate}, browser: true, length: 6 * time.Second}.play(1, func(r *theatre) {
+			r.edge.shared.Decided().Pad, r.edge.shared.Decided().Thrift = false, 3
+		})
+		if got := r.v.account.Padding; got != want {
+			t.Errorf("at %v the padding is %d, want %d", rate, got, want)
+		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
-// A viewer is steady while it is live on the layers that it wants, and its link has room to spare. On an edge that is short of
+// A viewer is steady while it is live on the layers that it wants, and its link has room to spare. On an edge that is saving
 // processor time, its ticks then only pass frames on. Every steadyFor it has a full tick, and so it does as soon as anything happens to it.
 // Both kinds of tick take and send frames by the same code (journal/edge-cost.md).
 
@@ -19,7 +19,8 @@ const (
 
 // Steady reports whether this tick has nothing to do but pass frames on.
 func (tx *Sender) Steady(now mono.Time, conn *transport.Conn) bool {
-	calmEdge := tx.shared.Decided().Pad && tx.shared.Decided().Thinning == cache.KeepAll && !tx.shared.behind() && conn.Queued() == 0
+	d := tx.shared.Decided()
+	calmEdge := (d.Pad || d.Thrift > 0) && d.Thinning == cache.KeepAll && !tx.shared.behind() && conn.Queued() == 0
 	if !calmEdge || now.Sub(tx.progress.planned) >= steadyFor || now.Sub(min(tx.progress.sent, conn.Heard())) >= steadyWithin {
 		return false
 	}
