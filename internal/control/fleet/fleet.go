@@ -85,6 +85,11 @@ func Join(config Config) (*Fleet, error) {
 	if f.keyring, err = memberlist.NewKeyring(keys, keys[0]); err != nil {
 		return nil, err
 	}
+	if config.Transport == nil {
+		if f.config.Transport, err = openSockets(config.Listen, config.Advertise); err != nil {
+			return nil, err
+		}
+	}
 	if f.list, err = memberlist.Create(f.gossipConfig()); err != nil {
 		return nil, err
 	}
@@ -104,6 +109,7 @@ func (f *Fleet) gossipConfig() *memberlist.Config {
 	c.Keyring, c.Transport = f.keyring, f.config.Transport
 	c.Delegate, c.Events, c.Ping, c.Alive = delegate{f}, &f.roster, comparer{f}, f
 	c.Logger = log.New(debugWriter{f.config.Log}, "", 0)
+	c.EnableCompression = false // it takes 80 kB for each datagram, and most are too short to gain
 	c.TCPTimeout = 3 * time.Second
 	c.UDPBufferSize = 1200                  // fits any tunnel
 	c.DeadNodeReclaimTime = time.Nanosecond // a node may come back at once with another gossip address

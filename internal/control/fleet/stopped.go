@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"errors"
-	"net"
 	"slices"
 	"syscall"
 	"time"
@@ -46,13 +45,7 @@ func (f *Fleet) call(address string) reply {
 
 // refuses reports whether the machine at a gossip address says that nothing listens there.
 func (f *Fleet) refuses(address string) bool {
-	var conn net.Conn
-	var err error
-	if transport := f.config.Transport; transport != nil {
-		conn, err = transport.DialTimeout(address, seedPatience)
-	} else {
-		conn, err = net.DialTimeout("tcp", address, seedPatience)
-	}
+	conn, err := f.config.Transport.DialTimeout(address, seedPatience)
 	if err == nil {
 		conn.Close()
 	}
