@@ -5,16 +5,11 @@ import (
 
 	"spillway.example/spillway/internal/control/signal"
 	"spillway.example/spillway/internal/edge"
-	"spillway.example/spillway/internal/edge/outlier"
 )
 
 // edgesFleet returns what the node's edge compares itself with.
 func (n *Node) edgesFleet() edge.Fleet {
-	fleet := edge.Fleet{Name: n.plan.Name, Zone: n.plan.Zone, Totals: n.lowest().OtherEdges()}
-	for _, e := range n.lowest().Edges() {
-		fleet.Edges = append(fleet.Edges, outlier.Edge{Name: e.Name, Zone: e.Zone, Load: e.Load, At: e.At})
-	}
-	return fleet
+	return edge.Fleet{Name: n.plan.Name, Zone: n.plan.Zone, Edges: n.lowest().Edges(), Totals: n.lowest().OtherEdges()}
 }
 
 func standingWarnings(health signal.Health) []string {

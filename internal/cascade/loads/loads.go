@@ -24,12 +24,7 @@ const (
 )
 
 // Edge is what was last heard of one edge.
-type Edge struct {
-	Name string
-	Zone string
-	signal.Load
-	At mono.Time // when the edge measured it, on this node's clock
-}
+type Edge = signal.Edge
 
 type entry struct {
 	Edge

@@ -10,21 +10,20 @@ import (
 )
 
 // Edge is an edge as the tree has last told of it.
-type Edge struct {
-	Name, Zone string
-	signal.Load
-	// Only a Judge reads the rest.
-	At            mono.Time // when it measured that load
-	ProcessorBusy float64   // the share that its viewers want; known only of the judge's own edge
-}
+type Edge = signal.Edge
 
 // Peers returns the edges in service that one is compared with: the others of its zone, or of the fleet if it is alone there.
-func Peers(self Edge, edges []Edge) []Edge {
-	others := slices.DeleteFunc(slices.Clone(edges), func(e Edge) bool { return e.Name == self.Name || e.Closed })
-	if !slices.ContainsFunc(others, func(e Edge) bool { return e.Zone == self.Zone }) {
-		return others
+func Peers(self Edge, edges []Edge) []Edge { return appendPeers(nil, self, edges) }
+
+func appendPeers(peers []Edge, self Edge, edges []Edge) []Edge {
+	serves := func(e *Edge) bool { return e.Name != self.Name && !e.Closed }
+	alone := !slices.ContainsFunc(edges, func(e Edge) bool { return e.Zone == self.Zone && serves(&e) })
+	for i := range edges {
+		if e := &edges[i]; serves(e) && (alone || e.Zone == self.Zone) {
+			peers = append(peers, *e)
+		}
 	}
-	return slices.DeleteFunc(others, func(e Edge) bool { return e.Zone != self.Zone })
+	return peers
 }
 
 // witnesses returns the peers that can say how the others have fared since some moment, or none if too few can yet. In a large fleet
@@ -33,7 +32,8 @@ func witnesses(peers []Edge, since mono.Time) []Edge {
 	if len(peers) == 0 {
 		return nil
 	}
-	latest := slices.SortedStableFunc(slices.Values(peers), func(a, b Edge) int { return cmp.Compare(b.At, a.At) })
+	latest := slices.Clone(peers)
+	slices.SortStableFunc(latest, func(a, b Edge) int { return cmp.Compare(b.At, a.At) })
 	needed := latest[min((len(peers)+1)/2, enoughWitnesses)-1].At
 	if needed < since {
 		return nil
@@ -45,7 +45,7 @@ func witnesses(peers []Edge, since mono.Time) []Edge {
 func atWorst(peers []Edge, since mono.Time) []Edge {
 	peers = slices.Clone(peers)
 	for i := range peers {
-		if e := &peers[i]; e.At < since && e.ails() {
+		if e := &peers[i]; e.At < since && ails(e) {
 			e.Health.Standing = signal.Degraded
 		}
 	}

@@ -18,7 +18,7 @@ type Survey struct {
 	Viewers int // at the rest, which are well
 }
 
-func (e *Edge) ails() bool {
+func ails(e *Edge) bool {
 	h := e.Health
 	return h.Standing == signal.Suspect || h.Standing == signal.Degraded || h.Troubled >= leastViewers && 2*h.Troubled >= h.Watching
 }
@@ -27,7 +27,7 @@ func surveyOf(peers []Edge) Survey {
 	s := Survey{Peers: len(peers)}
 	for _, e := range peers {
 		switch {
-		case e.ails():
+		case ails(&e):
 			s.Ailing++
 		case e.Short:
 			s.Short++
@@ -44,13 +44,15 @@ func (s Survey) Widespread() bool { return s.Peers == 0 || s.Ailing > (s.Peers+l
 // Surveyor takes one edge's surveys. An edge that is too congested to report drops out of the loads, and must not seem well for that.
 // In a large fleet each edge hears of a changing sample of the others, so it remembers their number and not their names.
 type Surveyor struct {
-	peers  int // the most that there have lately been
-	seenAt mono.Time
+	peers   int // the most that there have lately been
+	seenAt  mono.Time
+	scratch []Edge
 }
 
 // Survey takes all that the edge knows of the others.
 func (r *Surveyor) Survey(now mono.Time, self Edge, edges []Edge) Survey {
-	s := surveyOf(Peers(self, edges))
+	r.scratch = appendPeers(r.scratch[:0], self, edges)
+	s := surveyOf(r.scratch)
 	if s.Peers >= r.peers || now.Sub(r.seenAt) > missedFor {
 		r.peers, r.seenAt = s.Peers, now
 	}
