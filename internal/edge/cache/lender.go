@@ -54,12 +54,16 @@ func (s *Store) Lend(size int) *media.Loan {
 	if l.restedSince == nil || size < leastLoan {
 		return nil
 	}
-	class, rounded := classOf(size)
-	memory, found := l.free[class].Get().(*[]byte)
-	if !found {
-		memory = new(make([]byte, rounded))
+	// Memory of up to half as much again will do. Each class would otherwise keep spares for its own busiest moment.
+	for next := size; next <= size+size/2; {
+		class, rounded := classOf(next)
+		if memory, found := l.free[class].Get().(*[]byte); found {
+			return &media.Loan{Memory: memory}
+		}
+		next = rounded + 1
 	}
-	return &media.Loan{Memory: memory}
+	_, rounded := classOf(size)
+	return &media.Loan{Memory: new(make([]byte, rounded))}
 }
 
 // classOf returns the number of a size's class, and the largest size in that.
