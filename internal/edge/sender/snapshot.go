@@ -36,6 +36,7 @@ func (tx *Sender) Snapshot(cut Cut, limits Limits, checkedAt mono.Time) backup.S
 		state.Unmeasured = tx.link.Unmeasured(mono.Now())
 	}
 	state.Added, state.Dropped = tx.changedLines()
+	state.Streams = make([]backup.Stream, 0, tx.lines.offered)
 	for i := range tx.streams {
 		s := &tx.streams[i]
 		stream := backup.Stream{Layer: s.wanted, Muted: s.muted, Video: s.video.Numbers(), Carried: max(s.rank, 0) + 1, VideoRests: s.videoRests, VideoJumps: s.videoJumps}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -75,24 +76,26 @@ func (c *Conn) CheckAnswered() mono.Time { return c.checkAnswered }
 func (c *Conn) sendCheck(ch *challenge) { c.sendCheckAs(ch.path, ch.id, c.role()) }
 
 func (c *Conn) sendCheckAs(to path, id [stun.TransactionIDSize]byte, role []stun.Setter) {
-	if request := c.session.buildCheck(id, role); request != nil {
+	if request := c.session.buildCheck(&c.shard().check, id, role); request != nil {
 		copy(c.shard().queue(to, len(request)), request)
 	}
 }
 
-// buildCheck returns a check, or nil if the peer's user name is too long for one.
-func (s *Session) buildCheck(id [stun.TransactionIDSize]byte, role []stun.Setter) []byte {
+// buildCheck returns a check that lies in the message, or nil if the peer's user name is too long for one.
+func (s *Session) buildCheck(into *stun.Message, id [stun.TransactionIDSize]byte, role []stun.Setter) []byte {
 	peer := s.Peer()
-	parts := append([]stun.Setter{
-		stun.BindingRequest, stun.NewTransactionIDSetter(id),
-		stun.NewUsername(peer.Ufrag + ":" + s.local.Load().Ufrag),
-		stun.RawAttribute{Type: stun.AttrPriority, Value: []byte(challengePriority)},
-	}, role...)
-	request, err := stun.Build(append(parts, stun.NewShortTermIntegrity(peer.Password), stun.Fingerprint)...)
-	if err != nil {
+	into.Reset()
+	into.Type, into.TransactionID = stun.BindingRequest, id
+	into.WriteHeader()
+	err := stun.NewUsername(peer.Ufrag + ":" + s.local.Load().Ufrag).AddTo(into)
+	into.Add(stun.AttrPriority, []byte(challengePriority))
+	for _, attribute := range role {
+		err = cmp.Or(err, attribute.AddTo(into))
+	}
+	if cmp.Or(err, stun.NewShortTermIntegrity(peer.Password).AddTo(into), stun.Fingerprint.AddTo(into)) != nil {
 		return nil
 	}
-	return request.Raw
+	return into.Raw
 }
 
 // consented takes a STUN response from a checked path.

@@ -67,7 +67,7 @@ func (r recall) check(id [stun.TransactionIDSize]byte, wait time.Duration) {
 		e.recalls.Delete(id)
 		return
 	}
-	check := r.session.buildCheck(id, r.session.standbyRole())
+	check := r.session.buildCheck(new(stun.Message), id, r.session.standbyRole())
 	r.path.write(e.shards[0].socket, check)
 	if wait > recallGap { // the path loses packets
 		r.path.write(e.shards[0].socket, check)

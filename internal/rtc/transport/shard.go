@@ -63,9 +63,9 @@ type shard struct {
 	promptedTill mono.Time // see mayPrompt
 	heartbeatsAt mono.Time // see offerHeartbeats
 
-	arrivals          []arrival // scratch, like the three below
-	header            rtp.Header
-	request, response stun.Message
+	arrivals                 []arrival // scratch, like the four below
+	header                   rtp.Header
+	request, response, check stun.Message
 
 	mail mailbox.Box[func(now mono.Time)]
 }
