@@ -351,6 +351,19 @@ func TestAViewerKeepsItsLayerThroughTheEndOfAPublication(t *testing.T) {
 	w.requireLive(0)
 }
 
+func TestAViewerGoesOnAsSoonAsANewPublicationHasAllItsLayers(t *testing.T) {
+	s := newShow(t, aligned(50)...)
+	w := s.join(nil)
+	s.run(50, w)
+	s.End(game)
+	w.look()
+	s.Begin(game)
+	before := len(w.frames)
+	if s.run(1, w); len(w.frames) == before {
+		t.Error("it waits although no other layer can come")
+	}
+}
+
 func TestAViewerDoesNotFollowItsSlotToABiggerLayer(t *testing.T) {
 	layers := aligned(50)
 	s := newShow(t, layers...)
