@@ -38,6 +38,30 @@ func (s Signaller) Ending(ctx context.Context, location string, doors Doors) *Re
 	return nil
 }
 
+// Lost reports whether a front door says that a sender's session is gone, or that its origin takes no calls. A door that waits for
+// an origin which is only slow or paused says nothing for 2 s, so a prompt refusal means that the process has ended.
+func (s Signaller) Lost(ctx context.Context, location string, doors Doors) bool {
+	urls := doors.sessionURLs(location, endingDoors)
+	answers := make(chan error, len(urls))
+	for _, url := range urls {
+		go func() {
+			_, err := s.do(ctx, http.MethodGet, url, "", "")
+			answers <- err
+		}()
+	}
+	for range urls {
+		err := <-answers
+		if refusal, refused := errors.AsType[*RefusedError](err); refused {
+			if reason := signal.Reason(refusal.Reason); reason == signal.Unavailable || reason == signal.NoSession {
+				return true
+			}
+		} else if err == nil {
+			return false
+		}
+	}
+	return false
+}
+
 // senderStatus returns nil if the door gives none.
 func (s Signaller) senderStatus(ctx context.Context, url string) *signal.SenderStatus {
 	var status signal.SenderStatus

@@ -19,6 +19,8 @@ const (
 	// send none. It keeps the gap at an origin's death under a second. A false alarm costs
 	// at most a keyframe, since the old session goes on sending until the next is up.
 	originSilence = 400 * time.Millisecond
+	// After originDoubt, when a report has been missed, the front doors are asked whether the origin has ended. That is done once in doubtEvery.
+	originDoubt, doubtEvery = 200 * time.Millisecond, 2 * time.Second
 	// originDeafness is how long its reports may show nothing new before the path up to it counts
 	// as cut. It must outlast a reportInterval, since a paused sender sends nothing else.
 	originDeafness = 1500 * time.Millisecond
@@ -191,6 +193,7 @@ func (p *Publisher) serve(c connection) (connection, error) {
 	// Silence is counted in ticks, which a stall of this process drops: it must not look like the origin's.
 	var silence, deafness time.Duration
 	var lost bool
+	var inquiry inquiry
 	var refused error // why there will be no next session
 	origin, done := c.conn.Grant.Node, c.conn.Done()
 	for {
@@ -198,9 +201,11 @@ func (p *Publisher) serve(c connection) (connection, error) {
 		var heard bool
 		select {
 		case feedback := <-c.conn.Feedback():
-			if silence, heard = 0, c.session.receive(feedback); heard {
+			if silence, inquiry.ended, heard = 0, nil, c.session.receive(feedback); heard {
 				deafness = 0
 			}
+		case <-inquiry.ended:
+			trouble = dial.ErrSilent
 		case <-watch.C:
 			silence, deafness = silence+watchInterval, deafness+watchInterval
 			switch {
@@ -212,6 +217,8 @@ func (p *Publisher) serve(c connection) (connection, error) {
 				trouble = dial.ErrSilent
 			case deafness >= max(originDeafness, originSilence+c.session.stagger):
 				trouble = errUnheard
+			case silence >= originDoubt+c.session.stagger && !lost && time.Since(inquiry.began) >= doubtEvery:
+				inquiry = p.inquire(c.conn)
 			}
 		case <-reports.C:
 			c.session.sendReports()
@@ -244,6 +251,24 @@ func (p *Publisher) serve(c connection) (connection, error) {
 			lost, next = true, p.search()
 		}
 	}
+}
+
+// inquiry asks the front doors about a silent origin. It also opens the connection that the next offer will take.
+type inquiry struct {
+	began time.Time
+	ended chan struct{} // gets a value if the origin has
+}
+
+func (p *Publisher) inquire(conn *dial.Conn) inquiry {
+	ended, doors := make(chan struct{}, 1), p.doors
+	go func() {
+		ctx, cancel := context.WithTimeout(p.life, endingWithin)
+		defer cancel()
+		if p.config.Signaller.Lost(ctx, conn.Grant.Location, doors) {
+			ended <- struct{}{}
+		}
+	}()
+	return inquiry{time.Now(), ended}
 }
 
 type outcome struct {
