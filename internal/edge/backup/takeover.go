@@ -13,7 +13,7 @@ import (
 )
 
 // Each takeover exchanges about six packets that no pacer holds back. So each shard takes takeoverBurst of them at most
-// between two pauses, which still gets through its share of a dead edge's sessions before their lease has run out.
+// in a budget.TakeoverInterval, which still gets through its share of a dead edge's sessions before their lease has run out.
 const takeoverBurst = 8
 
 // The pause between two tries grows to one part in retryPart of the wait, since an edge that has no room may have no time either.
@@ -47,6 +47,7 @@ func (s *Service) takeOver(takeovers []*standby.Takeover) {
 	var pause time.Duration
 	for began := mono.Now(); len(takeovers) > 0; time.Sleep(pause) {
 		pause = max(budget.RoomRetry, mono.Now().Sub(began)/retryPart)
+		burstAt := mono.Now()
 		takeovers = slices.DeleteFunc(takeovers, func(t *standby.Takeover) (settled bool) {
 			switch err := t.Try(); {
 			case errors.Is(err, ErrNoRoomYet):
@@ -63,7 +64,8 @@ func (s *Service) takeOver(takeovers []*standby.Takeover) {
 			default:
 				s.takenOver.Add(1)
 				if done++; done%(takeoverBurst*s.shards) == 0 {
-					time.Sleep(budget.TakeoverPause)
+					time.Sleep(budget.TakeoverInterval - mono.Now().Sub(burstAt))
+					burstAt = mono.Now()
 				}
 			}
 			t.End()

@@ -225,8 +225,8 @@ const (
 
 // Takeovers.
 const (
-	// TakeoverPause separates two bursts of takeovers.
-	TakeoverPause = 2 * time.Millisecond
+	// TakeoverInterval is the least time from the start of one burst of takeovers to that of the next.
+	TakeoverInterval = 2 * time.Millisecond
 	// RoomRetry is how soon a session that has found no room is tried again.
 	RoomRetry = 50 * time.Millisecond
 	// TurnWait is how long a session waits for its turn at an edge that has room, before it is passed on. That uses up a backup.
