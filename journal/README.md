@@ -78,6 +78,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [The second backup takes over without the first](second-backup.md)
 - [Over how many edges an edge spreads its backups](spread-of-backups.md)
 - [The term follows the risk](term-follows-the-risk.md)
+- [The waits in a failover](waits-in-a-failover.md)
 
 ## A viewer's link
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/host"
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/cascade/election"
 	"spillway.example/spillway/internal/cascade/feed"
 	"spillway.example/spillway/internal/cascade/loads"
@@ -85,6 +86,8 @@ type Config struct {
 	Load func() signal.Load
 	// Watched lists the streams that an edge's viewers need, and the sizes of its audiences. It is polled twice a second. Without it, a subscription never ends.
 	Watched func() ([]media.StreamID, []affinity.Audience)
+	// TermEnd, if it is set, returns when the term of another edge that may have failed ends. It is polled in every step, and must not block.
+	TermEnd func() mono.Time
 	// Census, if it is set, is told of the fleet's audiences ten times a second. It gets nil while the fleet has few streams, and must not block.
 	Census func(*affinity.Census)
 	// AlwaysSelective makes a simulated fleet of a few streams behave as one of many.

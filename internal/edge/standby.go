@@ -60,6 +60,9 @@ func (e *Edge) Condition() backup.Condition {
 	return condition
 }
 
+// TermEnd is backup.Service.TermEnd.
+func (e *Edge) TermEnd() mono.Time { return e.backups.TermEnd() }
+
 // Candidates implements backup.Edge.
 func (e *Edge) Candidates() []transport.Candidate { return e.endpoint.Candidates() }
 

@@ -28,6 +28,8 @@ type Publication struct {
 	Lag time.Duration
 	// Split says that the fleet may be cut in two, so that another publication may be on air elsewhere.
 	Split bool
+	// SavesRequests says that its origin asks for no keyframe before a failed edge's long term has ended at every backup.
+	SavesRequests bool
 }
 
 // Sighting is the last frame that a viewer has played of one track. The zero Sighting says that the viewer has not told.

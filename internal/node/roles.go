@@ -102,7 +102,7 @@ func (n *Node) startRole(role fleet.Role) error {
 	if role == fleet.Edge {
 		n.edge = edge.New(n.withBackups(edge.Config{Endpoint: n.endpoint, Seats: n.seatsFor(n.endpoint.Shards()), Bitrate: p.MaxMbit * 1e6, Packets: p.MaxPackets, NoDoor: p.NoDoor, SeatBitrate: p.seatBitrate(), LowersWhenFull: p.lowersWhenFull(), Joins: n.joins, Register: &n.register, RotatedWithin: n.keyRetiredWithin, Log: n.log}))
 		n.onClose(n.edge.Close)
-		config.Sink, config.Load, config.Watched = n.edge, n.loadForTree, n.edge.Watched
+		config.Sink, config.Load, config.Watched, config.TermEnd = n.edge, n.loadForTree, n.edge.Watched, n.edge.TermEnd
 	}
 	if n.packager != nil && config.Tier == cascade.Edge {
 		n.feedPackager(&config)

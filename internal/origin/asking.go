@@ -20,7 +20,7 @@ func (s *sender) askForKeyframes(conn connection) {
 		return
 	}
 	now := s.clock()
-	s.gate.OffAir = s.orders.State != signal.OnAir
+	s.gate.OffAir, s.gate.SavedUntil = s.orders.State != signal.OnAir, s.orders.SavedUntil
 	due := s.gate.Due(now, s.wantedKeyframes())
 	if s.dueSince = cmp.Or(s.dueSince, now); due == 0 {
 		s.dueSince = 0

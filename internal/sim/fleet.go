@@ -34,6 +34,7 @@ type layout struct {
 	stream                 stream
 	encoders               [media.MaxLayers]encoderFaults
 	group                  time.Duration // between the sender's own keyframes; groupLength if zero
+	keepsBeat              bool          // a requested keyframe does not put off the next of those
 	deaf                   bool          // the sender ignores keyframe requests
 	sound                  bool          // the stream has sound too
 	soundBytes             int           // of filling in each audio packet

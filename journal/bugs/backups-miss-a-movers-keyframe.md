@@ -26,6 +26,6 @@ So the term took 1 s, the election 0.1 s, and the missed keyframe 2 s. Viewers w
 | After | 0 | 1.42 s |
 
 **Cost.** The median above. A longer wait would pass the 1.5 s at which `bench/answered-failover` aims. Edges that fail further apart [still share one request](failover-waits-behind-a-request.md).
-The records of the large runs were not at hand, so it is not shown that this was their cause.
+Later large runs had the same gaps with this fix, because [viewers who asked a door spent the request](../waits-in-a-failover.md). The origin now waits for the last term, and this wait is left for fleets with release 0.8.0.
 
 **Test.** `TestUnderALongTermNoBackupAsksForAKeyframeThatAnotherCouldNotUse`.

@@ -206,6 +206,9 @@ func (d *Children) takeReport(now mono.Time, c *child, report *wire.Report) {
 	}
 	from := topology.Peer{Name: c.name, Zone: c.zone, Tier: c.tier}
 	d.owner.TakeReport(now, sentAt, from, report)
+	if report.SaveFor > 0 {
+		d.feeds.SaveRequests(sentAt.Add(report.SaveFor))
+	}
 	for _, request := range report.KeyframeRequests {
 		d.port.Counters.KeyframeRequests++
 		d.feeds.TakeKeyframeRequest(now, request)

@@ -34,6 +34,7 @@ type Orders struct {
 	Twin        bool           // it stands by, and is a twin of the sender on air
 	Wanted      uint8          // bit 1<<layer is set for each layer whose keyframe is wanted
 	MayAsk      bool           // it is on air or about to be, so its keyframes are worth asking for
+	SavedUntil  mono.Time      // as in keyframe.Gate
 	Shared      bool           // another connection may have its encoder, so each request needs a permit
 	Trail       time.Duration  // what a takeover by the sender would skip now; zero while it is on air
 	NeedsTrail  bool           // it states none and seems to be another encoder, so it displaces no sender, and is closed unless it outranks the one on air
@@ -131,7 +132,7 @@ func (s *Sender) Poll(now mono.Time, wall time.Time, sending Sending) Orders {
 	orders := Orders{State: signal.Starting, Shared: s.sharesEncoder(now), Silent: s.origin.around.Unheard()}
 	if s.Airing() {
 		orders.State, orders.MayAsk, orders.Wanted = signal.OnAir, now >= s.airing.askFrom, s.Wanted(now)|uint8(keyframe.All&^s.airing.opened)
-		orders.Taken = s.airing.taken
+		orders.Taken, orders.SavedUntil = s.airing.taken, s.origin.feeds.SavedUntil()
 		return orders
 	}
 	if s.campaign.askingSince != 0 && s.isNamed(now) && len(s.held) == 0 && s.nextKeyframeFollows(now) {

@@ -138,6 +138,8 @@ func (f *Feed) OnAir(now mono.Time) wire.OnAir {
 type Set struct {
 	// Split says that an edge takes its fleet to be cut in two.
 	Split bool
+	// OriginsSave says that an edge's origins hear of what it tells SaveRequests.
+	OriginsSave bool
 
 	Catalog   *catalog.Catalog
 	Directory directory.Directory
@@ -155,6 +157,8 @@ type Set struct {
 	resumes  resumes
 	unpushed []*Feed // those with chunks for the children
 	blocked  []*Feed // those that may have a hole
+
+	savedUntil, saidSaved mono.Time // see SaveRequests; and as of the last news of it
 
 	keyframeNews, newsForParents bool
 }
@@ -253,7 +257,8 @@ func (s *Set) release(now mono.Time, f *Feed, chunk *wire.Chunk) {
 		s.Catalog.NewsForOrigins = true // a standby may be about to start at the same keyframe
 	}
 	if isKeyframe && chunk.Last {
-		f.keyframes.layers[chunk.Track].keyEnd = f.next
+		layer := &f.keyframes.layers[chunk.Track]
+		layer.keyEnd, layer.keyAt = f.next, now
 	}
 	if s.sink != nil {
 		s.assemble(now, f, chunk)

@@ -68,6 +68,7 @@ func (s *Set) assemble(now mono.Time, f *Feed, chunk *wire.Chunk) {
 	}
 	frame.Publication = f.frames.described
 	frame.Publication.Lag, frame.Publication.Split = f.Lag+f.Source.LongestTrail(), s.Split
+	frame.Publication.SavesRequests = s.OriginsSave
 	s.streams.Of(f.Record).shown.Note(frame.Position, f.ID, f.Source, now.Add(-max(frame.Age-f.doubt, 0)))
 	s.sink.Frame(now, f.Record.Stream, frame)
 }

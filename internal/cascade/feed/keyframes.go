@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/cascade/hop"
 	"spillway.example/spillway/internal/cascade/wire"
 	"spillway.example/spillway/internal/media"
 	"spillway.example/spillway/internal/media/repair"
@@ -17,11 +18,16 @@ const (
 	renewedRequestLife = 500 * time.Millisecond
 )
 
+// crossedWithin is how long a viewer's request may take from its shard to the tree. One that has crossed its keyframe on that way would
+// draw a second for the whole audience, and leave no request for the next failure.
+const crossedWithin = 20 * time.Millisecond
+
 // keyframeRequests merges all requests for a publication's keyframes into one for each layer.
 type keyframeRequests struct {
 	received uint64 // from children
 	layers   [media.VideoTracks]struct {
 		keyEnd repair.Seq // one past the layer's latest keyframe
+		keyAt  mono.Time  // when that came
 		from   repair.Seq // a keyframe is wanted that ends after this
 		until  mono.Time
 	}
@@ -35,7 +41,7 @@ func (f *Feed) KeyframeRequest(now mono.Time, layer media.TrackID) (request wire
 
 // RequestKeyframe asks for a new keyframe of a layer, on behalf of an edge's viewers.
 func (s *Set) RequestKeyframe(now mono.Time, id media.StreamID, layer media.TrackID) {
-	if f := s.Of(s.Catalog.Find(id)); f != nil && layer < media.VideoTracks {
+	if f := s.Of(s.Catalog.Find(id)); f != nil && layer < media.VideoTracks && now.Sub(f.keyframes.layers[layer].keyAt) >= crossedWithin {
 		s.mergeRequest(now, f, layer, f.next, ViewerRequestLife)
 	}
 }
@@ -48,7 +54,17 @@ func (s *Set) TakeKeyframeRequest(now mono.Time, request wire.KeyframeRequest) {
 	}
 }
 
-// TakeKeyframeNews reports whether a keyframe has become wanted since the last call.
+// SaveRequests notes that a failed edge's viewers, at this node or below it, could use no keyframe that is asked for before some time.
+func (s *Set) SaveRequests(until mono.Time) {
+	if s.savedUntil = max(s.savedUntil, until); until.Sub(s.saidSaved) > hop.BeatInterval { // the next round tells of less
+		s.saidSaved, s.keyframeNews = until, true
+	}
+}
+
+// SavedUntil returns the latest such time.
+func (s *Set) SavedUntil() mono.Time { return s.savedUntil }
+
+// TakeKeyframeNews reports whether a keyframe has become wanted since the last call, or requests are to be saved.
 func (s *Set) TakeKeyframeNews() (news bool) {
 	news, s.keyframeNews = s.keyframeNews, false
 	return news

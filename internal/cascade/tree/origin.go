@@ -154,5 +154,5 @@ func (o *Origin) ChildLeft() { o.attendance.ChildLeft() }
 // FillBeat implements downstream.Owner.
 func (o *Origin) FillBeat(now mono.Time, beat *wire.Beat) {
 	beat.FedAge, beat.Complete, beat.Claims, beat.Served = now.Sub(o.FedAt()), true, o.senders.Claims(now), o.served.List(now)
-	beat.Asks, beat.Audiences = o.senders.Asks(now), o.audiences.large
+	beat.Asks, beat.Audiences, beat.Saves = o.senders.Asks(now), o.audiences.large, true
 }

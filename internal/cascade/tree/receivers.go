@@ -138,6 +138,10 @@ func (r *receiver) TakeBeat(now, sentAt mono.Time, from topology.Peer, beat *wir
 	for _, claim := range beat.Claims {
 		r.arbiter.TakeClaim(now, claim)
 	}
+	// A failed edge's viewers can use the next keyframe only if a beat shows that it came after the term. So that beat waits at no relay.
+	if since := now.Sub(r.feeds.SavedUntil()); len(beat.Offers) > 0 && -hop.BeatInterval <= since && since < hop.RoundInterval {
+		r.feeds.Catalog.NewsForChildren = true
+	}
 	r.served.Merge(sentAt, beat.Served)
 	r.edges.TakeBeat(sentAt, beat)
 }
@@ -257,7 +261,7 @@ func (r *Relay) ChildLeft() {}
 func (r *Relay) FillBeat(now mono.Time, beat *wire.Beat) {
 	beat.FedAge, beat.Claims, beat.Served = now.Sub(r.FedAt()), r.arbiter.Claims(now), r.served.List(now)
 	beat.Partial, beat.Unlisted = !r.followsAll(now), r.parents.DirectoryIsPartial(now)
-	beat.Audiences = r.audiences.large
+	beat.Audiences, beat.Saves = r.audiences.large, r.parents.OriginsSave(now)
 	r.parents.DescribeReach(now, beat)
 }
 
@@ -290,6 +294,11 @@ func (e *Edge) RequestKeyframe(now mono.Time, stream media.StreamID, layer media
 	e.feeds.RequestKeyframe(now, stream, layer)
 }
 
+// AwaitTerm has the origins save their keyframe requests for the viewers of another edge, whose term ends at the given time.
+func (e *Edge) AwaitTerm(end mono.Time) {
+	e.feeds.SaveRequests(end.Add(hop.BeatInterval)) // all that the edge knows of a new frame's time is that it follows the origin's last beat
+}
+
 // Lacks returns the streams that viewers would get elsewhere and do not get here, and since when.
 func (e *Edge) Lacks(now mono.Time) map[media.StreamID]mono.Time { return e.monitor.Lacks(now) }
 
@@ -302,7 +311,7 @@ func (e *Edge) Tick(now mono.Time) (next mono.Time) {
 	}
 	if round {
 		e.Note(now, e.edges.NextRound(now), e.standing.LostEdges)
-		e.feeds.Split = e.Suspected(now) || e.standing.Partial
+		e.feeds.Split, e.feeds.OriginsSave = e.Suspected(now) || e.standing.Partial, e.parents.OriginsSave(now)
 		e.feeds.Directory.Tidy(now, e.feeds.Directory.Version())
 	}
 	e.tickParents(now, beat, round)

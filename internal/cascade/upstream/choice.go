@@ -71,6 +71,7 @@ func (u *Parents) Choose(now mono.Time) {
 	u.choosePrimary(now)
 	reserve := u.chooseReserve()
 	u.hedge(now, reserve)
+	u.bridgeSilence(now)
 	u.askStandby(now)
 	for _, p := range u.linked {
 		if p.isRelay() {

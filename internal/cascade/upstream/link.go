@@ -37,6 +37,7 @@ type Link struct {
 	releaseAt     mono.Time // when it is to stop being active, having been replaced
 
 	aliveAt    mono.Time     // when the newest beat would have come, had it not been held up
+	chunkAt    mono.Time     // when the latest chunk came
 	lateBeatAt mono.Time     // when a beat last came too late to count. The parent still has the link, and a new one would only add to the work
 	rtt        time.Duration // near the least of recent samples
 	queue      time.Duration // by how much the latest sample exceeded the path's own round trip
@@ -52,6 +53,7 @@ type Link struct {
 	directory directory.Replica
 	listedAt  mono.Time // when that was last complete
 	arbitrate bool      // it is an origin that lacks arbiters
+	saves     bool      // as in wire.Beat
 	offers    map[wire.PublicationID]*offer
 	reached   map[string]mono.Time // by origin: a relay's last word from it
 
@@ -159,7 +161,7 @@ func (l *Link) record(sentAt mono.Time, beat *wire.Beat) {
 		maps.DeleteFunc(l.reached, func(_ string, reachedAt mono.Time) bool { return sentAt.Sub(reachedAt) > expectedFor })
 	}
 	l.complete, l.full, l.children, l.lost = beat.Complete, beat.Full, beat.Children, beat.Sent-min(l.received, beat.Sent)
-	if l.arbitrate = beat.Arbitrate; l.directory.Version() >= beat.Directory && !beat.Unlisted {
+	if l.arbitrate, l.saves = beat.Arbitrate, beat.Saves; l.directory.Version() >= beat.Directory && !beat.Unlisted {
 		l.listedAt = l.aliveAt
 	}
 	// A node is not caught up with publications of which it has yet to hear.

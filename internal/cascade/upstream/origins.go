@@ -111,6 +111,11 @@ func (u *Parents) FirstToAnswer(now mono.Time, p *Parent) bool {
 		slices.ContainsFunc(u.origins, func(origin *Parent) bool { return origin.Link != nil && !origin.Link.healthy(now) })
 }
 
+// OriginsSave reports whether wire.Report.SaveFor is heeded on every way by which the node is fed.
+func (u *Parents) OriginsSave(now mono.Time) bool {
+	return !slices.ContainsFunc(u.linked, func(p *Parent) bool { return !p.Link.saves && p.Link.Relied(now) })
+}
+
 // Arbitrates reports whether origins count on the node to tell them what is on air.
 func (u *Parents) Arbitrates() bool {
 	return u.arbiter || slices.ContainsFunc(u.linked, func(p *Parent) bool { return p.Link.arbitrate })

@@ -194,6 +194,7 @@ func (u *Parents) Receive(now mono.Time, id hop.LinkID, message wire.Message) bo
 
 // takeChunk counts a chunk that has come on a link, and stores it.
 func (u *Parents) takeChunk(now mono.Time, l *Link, chunk *wire.Chunk) {
+	l.chunkAt = now
 	if l.received++; u.storeChunk(now, l, chunk) {
 		l.pace.answered++
 		l.window.answer(l.queue)
@@ -271,7 +272,7 @@ func (u *Parents) report(now mono.Time, p *Parent, brief bool) {
 	}
 	report.Resumes = u.resumes(now, p)
 	report.Selective, report.Directory, report.Late = u.feeds.Selective(), l.directory.Version(), u.port.Lateness.InRoundTrip()
-	report.Dropping = u.port.Lateness.Blinds(now)
+	report.Dropping, report.SaveFor = u.port.Lateness.Blinds(now), max(u.feeds.SavedUntil().Sub(now), 0)
 	l.saidActive, l.saidDirectory = report.Active, report.Directory
 	l.reports.Sent(now, max(len(u.feeds.All()), len(report.Wants)))
 	for _, f := range u.feeds.All() {

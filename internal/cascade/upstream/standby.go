@@ -19,6 +19,8 @@ const (
 	// helpFor is how long the standby goes on feeding once the primary has caught up. It outlasts the usual keyframe interval,
 	// since a relay that is short of time or of bandwidth may fall behind only at keyframes.
 	helpFor = 2500 * time.Millisecond
+	// bridgeAfter is the silence in which a primary has missed a beat.
+	bridgeAfter = hop.BeatInterval * 3 / 2
 	// A primary that loses more than one chunk in lossesMasked while it is helped is left, as it would have been without help.
 	lossesMasked = 5
 )
@@ -69,6 +71,21 @@ func (u *Parents) askStandby(now mono.Time) {
 	}
 	if !helped || h.since <= u.choice.chosenAt {
 		h.since, h.received, h.lost = now, primary.Link.received, primary.Link.lost
+	}
+}
+
+// bridgeSilence has the standby feed an edge or a branch while its primary sends nothing at all, so that a relay's death stalls nobody
+// until the node leaves it. A false alarm costs a second feed for the overlap, and moves nobody.
+func (u *Parents) bridgeSilence(now mono.Time) {
+	primary := u.choice.primary
+	if primary == nil || now.Sub(max(primary.heardAt, primary.Link.chunkAt)) < bridgeAfter || u.port.Lateness.Blinds(now) {
+		return
+	}
+	standby := u.bestRelay(func(p *Parent) bool {
+		return p != primary && p.fitSince != 0 && p.Link.rtt < hop.FarRTT && !p.holdOff.Running(now)
+	})
+	if standby != nil {
+		standby.Link.releaseAt = now.Add(standby.Link.rtt + overlap)
 	}
 }
 

@@ -65,6 +65,7 @@ type Beat struct {
 	Partial      bool          // there may be live streams without an Offer here
 	Unlisted     bool          // there may be live streams that its directory does not list yet
 	Arbitrate    bool          // an origin lacks arbiters, so the child is to follow every stream
+	Saves        bool          // Report.SaveFor reaches the origins through it, and they heed that. Release 0.8.0 does not
 	Directory    int64         // the number of the latest change to the parent's directory
 	Changes      []Change      // the next ones that this child lacks
 	Offers       []Offer
@@ -84,7 +85,7 @@ func (b *Beat) code(c *framing.Coder) {
 	framing.Number(c, &b.Echo)
 	c.Age(&b.Held)
 	c.Age(&b.FedAge)
-	c.Flags(&b.Complete, &b.Full, &b.Selective, &b.Partial, &b.Unlisted, &b.Arbitrate)
+	c.Flags(&b.Complete, &b.Full, &b.Selective, &b.Partial, &b.Unlisted, &b.Arbitrate, &b.Saves)
 	framing.Number(c, &b.Sent)
 	framing.Number(c, &b.Publications)
 	framing.Number(c, &b.Children)
@@ -138,6 +139,7 @@ type Report struct {
 	Clock     mono.Time     // the child's, to be echoed
 	RTT       time.Duration // as the child measures it
 	Late      time.Duration // how much of that may be its own delay; as a rule zero
+	SaveFor   time.Duration // for how long a keyframe would come too early for a failed edge's viewers; as a rule zero
 	Active    bool          // the child wants new chunks pushed, rather than only standing by
 	Deaf      bool          // it has stopped hearing the parent
 	Fed       bool          // it is in touch with the origins, so it knows what is on air. Unless the fleet is selective, OnAir has all of that
@@ -178,6 +180,9 @@ func (r *Report) write(w *framing.Writer) {
 	if r.Late > 0 {
 		framing.WriteItems(w, tagLate, []time.Duration{r.Late}, codeAge)
 	}
+	if r.SaveFor > 0 {
+		framing.WriteItems(w, tagSaveFor, []time.Duration{r.SaveFor}, codeAge)
+	}
 	writeRequests(w, r.KeyframeRequests)
 	r.writeItems(w)
 	framing.WriteItems(w, tagAudience, r.Audiences, codeAudience)
@@ -192,6 +197,8 @@ func (r *Report) read(c *framing.Coder, tag byte) {
 	switch tag {
 	case tagLate:
 		c.Group(func(c *framing.Coder) { codeAge(&r.Late, c) })
+	case tagSaveFor:
+		c.Group(func(c *framing.Coder) { codeAge(&r.SaveFor, c) })
 	case tagKeyframeRequest, tagHighKeyframeRequest:
 		framing.ReadItem(c, &r.KeyframeRequests, (*KeyframeRequest).code)
 	case tagWant, tagResume, tagPattern:

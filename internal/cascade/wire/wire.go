@@ -52,6 +52,7 @@ const (
 	tagPattern
 	tagHighKeyframeRequest
 	tagTotal
+	tagSaveFor
 )
 
 var (

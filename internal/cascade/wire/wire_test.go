@@ -34,6 +34,8 @@ var (
 		},
 		&Report{Arbiter: true, Audiences: []affinity.Audience{{Stream: heard.Stream, Size: 30}}, Directory: 4, Demand: Demand{Scope: AllOffers, Resumes: []Resume{{7, 9}}, Wants: []media.StreamID{heard.Stream}}, Selective: true, OnAir: []OnAir{{Heard: heard, Bare: true, Available: true}}},
 		&Report{RTT: 90 * time.Millisecond, Late: 80 * time.Millisecond},
+		&Report{SaveFor: 650 * time.Millisecond},
+		&Beat{Saves: true},
 		&Report{Uncounted: true, Totals: signal.Totals{{Zone: "west", Edges: 6, Occupied: 5, Short: 1, Room: 400, MoverRoom: 900, Welcomes: 30}}},
 		&Beat{Totals: signal.Totals{{Zone: "east"}, {Zone: "west", Edges: 300}}},
 	}

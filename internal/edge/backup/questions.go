@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/budget"
 	"spillway.example/spillway/internal/edge/backup/owner"
 )
@@ -42,6 +43,14 @@ func (s *Service) Expected() int {
 		return 0
 	}
 	return s.backup.Expected()
+}
+
+// TermEnd returns when the last long term of an edge that may have failed ends, or has ended. The Service may be nil.
+func (s *Service) TermEnd() mono.Time {
+	if s == nil {
+		return 0
+	}
+	return s.backup.TermEnd()
 }
 
 // Answering returns, for each node that the edge calls, whether it answers. The Service may be nil, and nobody may change the result.

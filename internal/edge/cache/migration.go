@@ -197,13 +197,17 @@ func (c *Cursor) continues() bool {
 
 // backupsApart returns by how much backups may differ on when an edge stopped: a renewal's interval and some jitter, and where
 // calls may be late, a late renewal. A keyframe that one asked for sooner would come too early for another, whose viewers would wait 2 s for the next.
-func (p *Place) backupsApart() time.Duration {
+// An origin that saves its requests waits for the last long term by itself.
+func (p *Place) backupsApart(layer *Track) time.Duration {
+	if p.Margin > 0 && layer.newest.Load().Publication.SavesRequests {
+		return 0
+	}
 	return lease.RenewInterval + 30*time.Millisecond + p.Margin/3
 }
 
 // needsNoKeyframe reports whether a migrated cursor has yet to learn which keyframes it may use, or has one to begin at.
 func (c *Cursor) needsNoKeyframe(now mono.Time, layer *Track) bool {
-	return c.migrated != nil && !c.begun && (c.lastSent != nil || now < c.came.Add(c.migrated.backupsApart()) || c.placed() && layer.keyAfter(c.position) != nil)
+	return c.migrated != nil && !c.begun && (c.lastSent != nil || now < c.came.Add(c.migrated.backupsApart(layer)) || c.placed() && layer.keyAfter(c.position) != nil)
 }
 
 // MissedKeyframe reports whether a migrated cursor must pass over a keyframe that came as the last edge

@@ -5,8 +5,10 @@
 package keyframe
 
 import (
+	"cmp"
 	"time"
 
+	"spillway.example/spillway/internal/base/hold"
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/media"
 )
@@ -18,6 +20,8 @@ const (
 
 	// senderSilence, beyond a sender's usual pause, ends the asking: it may have moved to an origin that is also asking.
 	senderSilence = 500 * time.Millisecond
+	// termsApart is how much later than the first backups of a failed edge the last ones find its term to end.
+	termsApart = 200 * time.Millisecond
 	// layerSilence is how far a layer may trail the sender's other video before it counts as stopped.
 	layerSilence = 3 * time.Second
 	// retryRest is how long a sender that has left a request unanswered is not worth another.
@@ -42,6 +46,8 @@ func (s Layers) Has(layer media.TrackID) bool { return s&Only(layer) != 0 }
 type Gate struct {
 	// OffAir says that another connection of the encoder may be asked at a steady pace, so what looks like a beat is not waited for.
 	OffAir bool
+	// SavedUntil is when a failed edge's viewers can first use a keyframe. An earlier request would leave none for them.
+	SavedUntil mono.Time
 
 	opens    mono.Time // zero until the first media
 	heard    mono.Time // the latest packet of any track
@@ -53,6 +59,9 @@ type Gate struct {
 	answers  Answers
 	answered mono.Time // the end of the last answered request's window; zero if one has been ignored since
 	retries  int       // requests in a row that have followed an ignored one
+
+	wantedAt mono.Time // since when the next request has been wanted, or zero
+	dueBy    mono.Time // when it goes at the latest; zero until it is due
 }
 
 // Media notes a packet of a track. The first starts a quiet window, since
@@ -108,6 +117,10 @@ func (g *Gate) Silent(now mono.Time) bool { return now.Sub(g.heard) > senderSile
 // Due returns the layers to ask for now, out of those wanted. If there are any,
 // the caller writes the request and then calls Sent.
 func (g *Gate) Due(now mono.Time, wanted Layers) Layers {
+	wanted &= g.running()
+	if hold.While(&g.wantedAt, wanted != 0, now); wanted == 0 {
+		g.dueBy = 0
+	}
 	if now < g.opens || g.Silent(now) {
 		return 0
 	}
@@ -117,17 +130,37 @@ func (g *Gate) Due(now mono.Time, wanted Layers) Layers {
 	for layer := range g.layers {
 		took = max(took, g.layers[layer].took)
 	}
+	near := soon
+	if now.Sub(g.SavedUntil) < soon {
+		near = soonForMovers
+	}
 	for layer := range media.TrackID(media.VideoTracks) {
 		r := &g.layers[layer]
-		running := r.heard != 0 && g.video.Sub(r.heard) <= layerSilence
-		if wanted.Has(layer) && running && (g.OffAir || !r.awaitsBeat(now, took)) {
+		if wanted.Has(layer) && (g.OffAir || !r.awaitsBeat(now, took, near)) {
 			due, pressing = due|Only(layer), pressing || now >= r.restsTill
 		}
 	}
-	if !pressing {
+	if !pressing || g.saves(now) {
 		return 0
 	}
 	return due
+}
+
+// running returns the layers that have begun, and have not stopped.
+func (g *Gate) running() (layers Layers) {
+	for layer := range media.TrackID(media.VideoTracks) {
+		if heard := g.layers[layer].heard; heard != 0 && g.video.Sub(heard) <= layerSilence {
+			layers |= Only(layer)
+		}
+	}
+	return layers
+}
+
+// saves reports whether a request that is due must wait for a failed edge's viewers. It does not wait for one failure after another,
+// and nobody waits longer than for a window.
+func (g *Gate) saves(now mono.Time) bool {
+	g.dueBy = cmp.Or(g.dueBy, min(g.SavedUntil.Add(termsApart), g.wantedAt.Add(Window)))
+	return now < min(g.SavedUntil, g.dueBy)
 }
 
 // WorthRetrying reports whether a sender that seems to ignore requests is due another chance, or is having it. A lost request
@@ -143,7 +176,7 @@ func (g *Gate) Sent(now mono.Time, layers Layers, dueFor time.Duration) {
 		g.retries = 0
 	}
 	g.Hush(now.Add(-dueFor))
-	g.sentAt, g.asked = now, layers
+	g.sentAt, g.asked, g.wantedAt, g.dueBy = now, layers, 0, 0
 	for layer := range media.TrackID(media.VideoTracks) {
 		if layers.Has(layer) {
 			g.layers[layer].asked, g.layers[layer].lost = now, false

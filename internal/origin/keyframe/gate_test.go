@@ -281,3 +281,36 @@ func TestTheAnswerForOneLayerPutsOffNoRequestForAnother(t *testing.T) {
 	e.run(Window-answerTime+step, Only(0))
 	e.wantRequests(t, 2)
 }
+
+func TestARequestIsSavedForAFailedEdgesViewers(t *testing.T) {
+	for name, c := range map[string]struct{ wantedFor, savedFor, renewedFor, wait time.Duration }{
+		"until the term's end":      {savedFor: time.Second, wait: time.Second},
+		"for one failure at a time": {savedFor: 500 * time.Millisecond, renewedFor: time.Second, wait: 500*time.Millisecond + termsApart},
+		"no longer than a window":   {wantedFor: 2 * time.Second, savedFor: time.Second, wait: Window - 2*time.Second},
+	} {
+		e := newEncoder(time.Hour, true)
+		e.run(3*time.Second, All&^all) // layers that the sender lacks
+		if c.wantedFor > 0 {
+			e.Hush(e.now)
+			e.run(c.wantedFor, All)
+		}
+		began := e.now
+		for len(e.requests) == 0 {
+			e.SavedUntil = min(e.now, began.Add(c.renewedFor)).Add(c.savedFor)
+			e.run(step, All)
+		}
+		if wait := e.requests[0].Sub(began); wait != c.wait {
+			t.Errorf("%s: the request waited %v, want %v", name, wait, c.wait)
+		}
+	}
+}
+
+func TestAFailedEdgesViewersWaitOnlyForAKeyframeThatIsVeryNear(t *testing.T) {
+	for before, requests := range map[time.Duration]int{100 * time.Millisecond: 0, 300 * time.Millisecond: 1} {
+		e := newEncoder(2*time.Second, true)
+		e.run(8*time.Second-before, 0)
+		e.SavedUntil = e.now
+		e.run(before, all)
+		e.wantRequests(t, requests)
+	}
+}

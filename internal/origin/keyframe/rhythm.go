@@ -11,6 +11,8 @@ import (
 const (
 	// soon is how near a periodic keyframe must be to be waited for. A requested one would be little sooner.
 	soon = 400 * time.Millisecond
+	// soonForMovers takes its place for a failed edge's viewers, who have waited for a long term already.
+	soonForMovers = 150 * time.Millisecond
 	// slack is how far a periodic keyframe may miss its time.
 	slack = 100 * time.Millisecond
 	// An uplink is tight if a keyframe takes it tightAfter. It may lose one, so its beat outlasts missedBeats.
@@ -119,7 +121,7 @@ func (r *rhythm) ignored() bool {
 
 // awaitsBeat reports whether the periodic keyframe is better waited for than another asked for. If keyframes take the uplink
 // long, a requested one would queue with it, and every viewer would fall behind. Then more would ask, for good.
-func (r *rhythm) awaitsBeat(now mono.Time, took time.Duration) bool {
+func (r *rhythm) awaitsBeat(now mono.Time, took, near time.Duration) bool {
 	since := now.Sub(r.beat)
 	switch {
 	case r.period == 0:
@@ -127,5 +129,5 @@ func (r *rhythm) awaitsBeat(now mono.Time, took time.Duration) bool {
 	case took > tightAfter && r.period <= Window:
 		return since < missedBeats*r.period
 	}
-	return since < min(3*took, answerTime) || r.period-soon-took <= since && since <= r.period+slack+2*took
+	return since < min(3*took, answerTime) || r.period-near-took <= since && since <= r.period+slack+2*took
 }

@@ -46,6 +46,7 @@ type Backup struct {
 	draining bool   // it makes no more promises
 	holds    uint64 // the number of the latest
 
+	termEnd  atomic.Int64
 	expected atomic.Int64
 	expectAt mono.Time // when it may be counted again; zero until an owner is in another zone
 }

@@ -165,7 +165,7 @@ func (b *Backup) watch(now mono.Time, o *ownerState) mono.Time {
 	if b.inherit(o, o.side.Decided(pact, winner)); winner == b.config.Process {
 		b.abortUnkeyed(o)
 	}
-	return min(next, b.probeMachine(now, o), now.NextBeat(lease.RenewInterval)) // the clock sees a stall only if a step is due in it
+	return min(next, b.probeMachine(now, o), b.noteTermEnd(now, o), now.NextBeat(lease.RenewInterval)) // the clock sees a stall only if a step is due in it
 }
 
 // claimAt returns when to claim an owner's open pact, unless a renewal comes first. A long term already outlasts a pause or a stall.
