@@ -142,8 +142,8 @@ func (c *Cursor) KeyframeRequest(now mono.Time) *Track {
 		return target
 	case target != c.track && (!c.track.Running(now) || target.Rate() < c.track.Rate()):
 		return target // the present layer has stopped, or is too much for the link
-	case target != c.track && key != nil && key.number == 0:
-		return target // nothing yet shows that its keyframes are periodic
+	case target != c.track && key != nil && key.number == 0 && newest-key.Position > shortGroup:
+		return target // nothing yet shows that its keyframes are periodic, and a frequent one would have come
 	case c.skipping && (key == nil || now.Sub(key.arrived) > longestSkip.Duration()+burst):
 		return target // no sooner, or one thin link would have every viewer sent twice the keyframes
 	case key != nil && newest-key.Position < oldGroup:

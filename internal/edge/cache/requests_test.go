@@ -142,3 +142,17 @@ func TestUnderALongTermNoBackupAsksForAKeyframeThatAnotherCouldNotUse(t *testing
 		}
 	}
 }
+
+// An edge that has just started has seen one keyframe, and its first viewers all begin below their layer.
+func TestAtANewEdgeARiseIsAskedForOnlyOnceAFrequentKeyframeIsOverdue(t *testing.T) {
+	s := newShow(t, aligned(1000)...)
+	s.run(10)
+	w := s.join(nil)
+	s.run(10, w)
+	for w.aim(2); w.KeyframeRequest(s.now) == nil; {
+		s.run(1, w)
+	}
+	if waited := w.Target().newest.Load().Position - w.Target().opening; waited < shortGroup || waited > shortGroup+beatTolerance {
+		t.Errorf("it asked %v into the group", waited.Duration())
+	}
+}
