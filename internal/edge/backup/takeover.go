@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -40,8 +39,7 @@ func (s *Service) reclaim(d *Description, last message.Lease, stoppedAt mono.Tim
 // takeOver runs outside the lock, so that a thousand migrations hold up no renewal.
 func (s *Service) takeOver(takeovers []*standby.Takeover) {
 	s.loop.Kick() // the later backups may be new to this edge
-	// If there is not room for all at once, those who are left are the first to ask again by themselves.
-	slices.SortFunc(takeovers, func(a, b *standby.Takeover) int { return cmp.Compare(b.Stagger(), a.Stagger()) })
+	standby.Order(takeovers, s.edge.Condition().AtOnce)
 	var done, failed, left int
 	var cause error
 	var pause time.Duration

@@ -1,6 +1,7 @@
 package standby
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -122,6 +123,17 @@ func (b *Backup) succeed(last *message.Lease, paths []udp.Ends, handedOver bool)
 
 // Stagger returns how much longer than others the session's client waits before it asks again.
 func (t *Takeover) Stagger() time.Duration { return t.replica.description.Stagger }
+
+// Order puts takeovers in the order in which to try them, at an edge that has room for so many at once. Stock clients go first.
+// If the room is short, those who are left are the first to ask again by themselves. If not, those go next after a long term,
+// since they are about to ask. Their offers would be in vain, and would come when the edges are busiest.
+func Order(takeovers []*Takeover, room int) {
+	slices.SortFunc(takeovers, func(a, b *Takeover) int { return cmp.Compare(b.Stagger(), a.Stagger()) })
+	firstOwn := slices.IndexFunc(takeovers, func(t *Takeover) bool { return t.Stagger() < message.NeverAsks })
+	if firstOwn >= 0 && len(takeovers) <= room && takeovers[firstOwn].margin > 0 {
+		slices.Reverse(takeovers[firstOwn:])
+	}
+}
 
 // Try has the edge go on with the session. After ErrNoRoomYet, it is to be passed on or tried again.
 func (t *Takeover) Try() error {
