@@ -80,7 +80,7 @@ func (l *line) tend(now mono.Time) mono.Time {
 			s.owner.HungUp(p)
 			return mono.Never
 		}
-		if due := l.callAt(demand); now < due {
+		if due := l.callAt(now, demand); now < due {
 			return due
 		}
 		l.call(now)
@@ -97,8 +97,8 @@ func (l *line) tend(now mono.Time) mono.Time {
 }
 
 // callAt returns when the next call is due. A peer that is down gets only the regular ones.
-func (l *line) callAt(demand owner.Demand) mono.Time {
-	due := l.calledAt.Add(budget.PingInterval - lease.RenewInterval).NextBeat(lease.RenewInterval)
+func (l *line) callAt(now mono.Time, demand owner.Demand) mono.Time {
+	due := l.calledAt.Add(l.peer.PingInterval(now) - lease.RenewInterval).NextBeat(lease.RenewInterval)
 	if demand.InPact || demand.Urgent || demand.ExpectsNews || l.peer.Wanted() {
 		due = l.calledAt.NextBeat(lease.RenewInterval)
 	}
@@ -166,7 +166,7 @@ func (l *line) finish(c *call, sentAt mono.Time, reply *Reply, err error) {
 		c.owner.Answered(now, reply)
 	}
 	// A renewal that changes nothing needs no step of its own, which saves a wake-up.
-	if s.owner.Publish(p) || p.Health != peer.Up || l.awaited || l.callAt(s.owner.Demand(p, l.calledAt)) < s.loop.Clock.Due() {
+	if s.owner.Publish(p) || p.Health != peer.Up || l.awaited || l.callAt(now, s.owner.Demand(p, l.calledAt)) < s.loop.Clock.Due() {
 		s.loop.Kick()
 	}
 }

@@ -118,6 +118,8 @@ const (
 	DialTimeout = 2 * CallTimeout
 	// PingInterval is the time between calls to a node with which there is no pact.
 	PingInterval = time.Second
+	// LongestPingInterval applies at most to one that is on no panel. It is a third of the time for which a node keeps an idle connection.
+	LongestPingInterval = 20 * time.Second
 	// LeastCallGap lets a rush of joins or hand-overs share its calls.
 	LeastCallGap = 5 * time.Millisecond
 	// ReceiptCallGap does the same for viewers' requests. A crowd that leaves would otherwise fill a narrow path with calls.

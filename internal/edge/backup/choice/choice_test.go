@@ -36,7 +36,9 @@ func settled(members []peer.Member, self int, changes ...func(*peer.Peer)) *Ring
 }
 
 func settledWithShards(shards int, members []peer.Member, self int, changes ...func(*peer.Peer)) *Ring {
-	peers := peer.NewSet(new(loop.Clock), members[self].Zone, func() []peer.Member { return slices.Delete(slices.Clone(members), self, self+1) }, func(*peer.Peer) {})
+	clock := &loop.New().Clock
+	clock.Look()
+	peers := peer.NewSet(clock, members[self].Zone, func() []peer.Member { return slices.Delete(slices.Clone(members), self, self+1) }, func(*peer.Peer) {})
 	s := NewRing(Config{Self: members[self], Shards: shards, Homes: fixedHomes{}, Peers: peers})
 	others, _ := peers.Read(mono.Start)
 	s.SetMembers(others)

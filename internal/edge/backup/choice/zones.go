@@ -3,6 +3,7 @@ package choice
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"spillway.example/spillway/internal/edge/backup/budget"
 	"spillway.example/spillway/internal/edge/backup/message"
@@ -13,8 +14,12 @@ import (
 // since two alone could not tell each other's loss from a cut. See journal/lost-zones.md.
 // A zone of one edge and no origin needs none of this. Its loss is that edge's loss, and no sender can be cut off with it.
 
-// arbitersPerZone leaves one beside the machine of a pact's edge.
-const arbitersPerZone = 2
+const (
+	// arbitersPerZone leaves one beside the machine of a pact's edge.
+	arbitersPerZone = 2
+	// An edge calls the arbiters of zonesPerPing zones in each budget.PingInterval, besides those on its panels. So those calls do not grow with the fleet.
+	zonesPerPing = 16
+)
 
 // zone is the nodes that can fail together.
 type zone struct {
@@ -73,14 +78,14 @@ func arbiterRank(m peer.Member) int { return rank(m.Absent, !m.Origin, !m.Relay,
 
 // listZones lists each zone's arbiters, and the edges in other zones from which new sessions get their second backups.
 func (c *Ring) listZones() {
-	alive := 0
+	alive, interval := 0, min(budget.PingInterval*time.Duration(len(c.zones))/zonesPerPing, budget.LongestPingInterval)
 	for _, z := range c.zones {
 		z.arbiters = z.arbiters[:0]
 		for _, m := range z.members[:min(len(z.members), searchFactor*arbitersPerZone)] {
 			if len(z.arbiters) == arbitersPerZone {
 				break
 			}
-			if p := c.Peers.Need(m.Name); p.Health != peer.Down {
+			if p := c.Peers.Reserve(m.Name, interval); p.Health != peer.Down {
 				z.arbiters = append(z.arbiters, p)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/backup/budget"
 	"spillway.example/spillway/internal/edge/backup/peer"
 	"spillway.example/spillway/internal/edge/lease"
 )
@@ -102,6 +103,36 @@ func TestALostZoneMakesFewSuccessionsAndFillsTheOthersEvenly(t *testing.T) {
 	for _, m := range members[each+1:] {
 		if count := taken[m.Name]; m.Edge && (count < sessions*4/10 || count > sessions*6/10) {
 			t.Errorf("%s takes %d sessions, where the mean is %d", m.Name, count, sessions/2)
+		}
+	}
+}
+
+func TestAnEdgesCallsToOtherZonesDoNotGrowWithTheFleet(t *testing.T) {
+	rate := func(zones int) (perSecond float64) {
+		s := settledWithShards(3, laidOut(slices.Repeat([]int{2}, zones)), 0, extends)
+		for p := range s.Peers.All() {
+			perSecond += 1 / p.PingInterval(mono.Start).Seconds()
+		}
+		return perSecond
+	}
+	if few, many := rate(60), rate(200); many > 1.2*few {
+		t.Errorf("it makes %.0f calls a second among 200 zones, and %.0f among 60", many, few)
+	}
+}
+
+func TestAZonesArbiterIsCalledEverySecondOnceItIsOnAPanelOrHasFailed(t *testing.T) {
+	s := settled(laidOut(slices.Repeat([]int{2}, 200)), 0, extends)
+	var reserves []*peer.Peer
+	for p := range s.Peers.All() {
+		if p.PingInterval(mono.Start) > budget.PingInterval {
+			reserves = append(reserves, p)
+		}
+	}
+	s.Peers.NewPanel(panelOf(reserves[:1], nil))
+	reserves[1].Failed(mono.Start, false)
+	for _, p := range reserves[:2] {
+		if got := p.PingInterval(mono.Start); got != budget.PingInterval {
+			t.Errorf("it is called every %v", got)
 		}
 	}
 }

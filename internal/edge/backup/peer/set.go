@@ -2,8 +2,8 @@ package peer
 
 import (
 	"iter"
-	"maps"
 	"slices"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 	"spillway.example/spillway/internal/edge/backup/budget"
@@ -21,6 +21,7 @@ type Set struct {
 	added   func(*Peer)
 	members []Member // as of the last Read
 	byName  map[string]*Peer
+	all     []*Peer // by their index
 }
 
 // NewSet returns an empty Set for an edge in a zone. One function lists the other nodes that are in service, and the other is told of each new Peer.
@@ -30,6 +31,19 @@ func NewSet(clock *loop.Clock, zone string, members func() []Member, added func(
 
 // Need returns the peer of a name, and keeps in touch with it for a while.
 func (s *Set) Need(name string) *Peer {
+	p := s.named(name)
+	p.Need()
+	return p
+}
+
+// Reserve is Need for a node that may only come to be needed. It is called at the given interval until then.
+func (s *Set) Reserve(name string, interval time.Duration) *Peer {
+	p := s.named(name)
+	p.reservedAt, p.reserveInterval = s.clock.Now(), interval
+	return p
+}
+
+func (s *Set) named(name string) *Peer {
 	p := s.byName[name]
 	if p == nil {
 		p = &Peer{Name: name, Index: len(s.byName), RoundTrip: budget.CallTimeout, clock: s.clock}
@@ -37,9 +51,8 @@ func (s *Set) Need(name string) *Peer {
 			s.list(p, s.members[i])
 		}
 		s.added(p)
-		s.byName[name] = p
+		s.byName[name], s.all = p, append(s.all, p)
 	}
-	p.Need()
 	return p
 }
 
@@ -56,8 +69,8 @@ func (s *Set) ForeignZone(name string) string {
 // Find returns the peer of a name, or nil if it has never been needed.
 func (s *Set) Find(name string) *Peer { return s.byName[name] }
 
-// All yields the peers in no order.
-func (s *Set) All() iter.Seq[*Peer] { return maps.Values(s.byName) }
+// All yields the peers.
+func (s *Set) All() iter.Seq[*Peer] { return slices.Values(s.all) }
 
 // Answering returns, for each peer that is being called, whether it answered the latest call.
 func (s *Set) Answering() map[string]bool {
