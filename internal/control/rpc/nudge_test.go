@@ -40,7 +40,7 @@ func TestANudgeIsEchoedAndIsNoCall(t *testing.T) {
 	upper.Handle(callee, func(_ context.Context, text string) string { return text + "!" })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	p := testkit.Must(caller.upgrade(ctx, "b", upper.path("b")))
+	p := testkit.Must(caller.upgrade(ctx, "b", upper.path("b"), upper.layout()))
 	if p.nudger == nil {
 		t.Fatal("the caller would not nudge")
 	}

@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"reflect"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/hashicorp/go-msgpack/v2/codec"
@@ -31,11 +33,23 @@ type Stream[Request, Reply any] string
 
 func (s Stream[Request, Reply]) path(node string) string { return Method[Request, Reply](s).path(node) }
 
+// layouts keeps each stream's, since a failover dials many nodes at once.
+var layouts sync.Map
+
+func (s Stream[Request, Reply]) layout() string {
+	layout, known := layouts.Load(s)
+	if !known {
+		layout, _ = layouts.LoadOrStore(s, layoutOf(reflect.TypeFor[Request](), reflect.TypeFor[Reply]()))
+	}
+	return layout.(string)
+}
+
 // Handle makes the endpoint answer the stream's calls. The handler's context ends when the caller's connection does.
 func (s Stream[Request, Reply]) Handle(e *Endpoint, handler func(context.Context, Request) Reply) {
 	serving, stop := context.WithCancel(context.Background())
 	e.server.RegisterOnShutdown(stop)
-	serve := func(w http.ResponseWriter, _ *http.Request) {
+	layout := s.layout()
+	serve := func(w http.ResponseWriter, r *http.Request) {
 		conn, _, err := http.NewResponseController(w).Hijack()
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusUpgradeRequired)
@@ -45,7 +59,12 @@ func (s Stream[Request, Reply]) Handle(e *Endpoint, handler func(context.Context
 		defer cancel()
 		p := newPipe(ctx, e, conn.(*tls.Conn))
 		p.echoes = true
-		_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+streamProtocol+"\r\n"+nudgesHeader+": 1\r\n\r\n")
+		headers := "Connection: Upgrade\r\nUpgrade: " + streamProtocol + "\r\n" + nudgesHeader + ": 1\r\n"
+		if r.Header.Get(layoutHeader) == layout {
+			p.writeByPosition()
+			headers += layoutHeader + ": " + layout + "\r\n"
+		}
+		_, err = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\n"+headers+"\r\n")
 		for err == nil {
 			var request Request
 			if err = errors.Join(conn.SetDeadline(time.Now().Add(streamIdleLimit)), p.receive(&request)); err == nil {
@@ -61,7 +80,7 @@ func (s Stream[Request, Reply]) Handle(e *Endpoint, handler func(context.Context
 
 // Dial connects to a node, until the context ends. It returns a function that makes one call at a time. After an error, the caller must dial again.
 func (s Stream[Request, Reply]) Dial(ctx context.Context, e *Endpoint, node string) (call func(Request) (Reply, error), err error) {
-	p, err := e.upgrade(ctx, node, s.path(node))
+	p, err := e.upgrade(ctx, node, s.path(node), s.layout())
 	if err != nil {
 		return nil, fmt.Errorf("calling %s: %w", node, err)
 	}
@@ -88,7 +107,7 @@ func (e *Endpoint) Accepts(ctx context.Context, node string) bool {
 	return err == nil
 }
 
-func (e *Endpoint) upgrade(ctx context.Context, node, path string) (*pipe, error) {
+func (e *Endpoint) upgrade(ctx context.Context, node, path, layout string) (*pipe, error) {
 	address, ok := e.config.Find(node)
 	if !ok {
 		return nil, ErrUnknownNode
@@ -98,6 +117,7 @@ func (e *Endpoint) upgrade(ctx context.Context, node, path string) (*pipe, error
 		return nil, err
 	}
 	request.Header.Set(protocolHeader, e.versions)
+	request.Header.Set(layoutHeader, layout)
 	request.Header.Set("Connection", "Upgrade")
 	request.Header.Set("Upgrade", streamProtocol)
 	plain, err := e.dialWith(ctx, e.config.Host.DialSmall, address.String())
@@ -119,6 +139,9 @@ func (e *Endpoint) upgrade(ctx context.Context, node, path string) (*pipe, error
 	}
 	if response.Header.Get(nudgesHeader) != "" {
 		p.nudger = newNudger(p.nudge)
+	}
+	if response.Header.Get(layoutHeader) == layout {
+		p.writeByPosition()
 	}
 	return p, nil
 }
@@ -144,6 +167,8 @@ func newPipe(ctx context.Context, e *Endpoint, conn *tls.Conn) *pipe {
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
 	return &pipe{endpoint: e, conn: conn, reader: bufio.NewReader(conn), encoder: codec.NewEncoderBytes(new([]byte), format), decoder: codec.NewDecoderBytes(nil, format)}
 }
+
+func (p *pipe) writeByPosition() { p.encoder = codec.NewEncoderBytes(new([]byte), byPosition) }
 
 // verify checks the peer again whenever the secrets have changed, since a connection can outlive the secret that opened it.
 func (p *pipe) verify() error {

@@ -16,7 +16,7 @@ import (
 	"spillway.example/spillway/internal/rtc/udp"
 )
 
-// Messages are MessagePack maps. A node skips the fields that it does not know, and reads missing ones as zero.
+// Messages are MessagePack maps, unless both nodes have the same fields. A node skips the fields that it does not know, and reads missing ones as zero.
 
 // Request is all that an edge has to tell one other node at a time. An empty one asks only how that node is.
 type Request struct {
