@@ -58,6 +58,13 @@ func (s *Service) connect(node string, accepted func()) {
 	}()
 }
 
+// attend is owner.Config.Attend. Only a step knows what the panels want of the peer, and sets the time of the next.
+func (s *Service) attend(p *peer.Peer) {
+	if l := s.lines[p.Index]; l.awaited || l.tend(s.loop.Clock.Look()) < s.loop.Clock.Due() || s.owner.Publish(p) {
+		s.loop.Kick()
+	}
+}
+
 func (l *line) close() {
 	if l.hangUp != nil {
 		l.hangUp()

@@ -67,7 +67,7 @@ func New(config Config) *Service {
 	s.ctx, s.stop = context.WithCancel(context.Background())
 	lastHold := rand.Uint64() >> 1
 	s.peers = peer.NewSet(&s.loop.Clock, config.Self.Zone, config.Members, s.addPeer)
-	s.owner = owner.New(owner.Config{Name: config.Self.Name, Process: s.self, Context: s.ctx, Log: config.Log, Reclaim: s.reclaim}, s.loop, s.peers)
+	s.owner = owner.New(owner.Config{Name: config.Self.Name, Process: s.self, Context: s.ctx, Log: config.Log, Reclaim: s.reclaim, Attend: s.attend}, s.loop, s.peers)
 	s.backup = standby.New(standby.Config{Name: config.Self.Name, Process: s.self, LastHold: lastHold, Adopt: s.owner.Adopt, Connect: s.connect}, s.loop, s.peers)
 	s.arbiter = arbiter.New()
 	return s

@@ -16,12 +16,15 @@ type Loop struct {
 	sync.Mutex
 	Clock Clock
 
-	wake  chan struct{}
+	wake  chan struct{} // for a step
+	call  chan struct{} // for the tasks alone
 	tasks mailbox.Box[func()]
 }
 
 // New returns a Loop that has yet to run.
-func New() *Loop { return &Loop{Clock: Clock{due: mono.Never}, wake: make(chan struct{}, 1)} }
+func New() *Loop {
+	return &Loop{Clock: Clock{due: mono.Never}, wake: make(chan struct{}, 1), call: make(chan struct{}, 1)}
+}
 
 // Run takes steps until the context ends. Each returns when the next is due.
 func (l *Loop) Run(ctx context.Context, machine host.Host, step func(now mono.Time) mono.Time) {
@@ -31,6 +34,12 @@ func (l *Loop) Run(ctx context.Context, machine host.Host, step func(now mono.Ti
 		select {
 		case <-ctx.Done():
 			return
+		case <-l.call:
+			machine.AwaitResume()
+			l.Lock()
+			l.RunTasks()
+			l.Unlock()
+			continue
 		case <-l.wake:
 		case <-timer.C:
 		}
@@ -46,6 +55,12 @@ func (l *Loop) Run(ctx context.Context, machine host.Host, step func(now mono.Ti
 // Post leaves a task to be run under the lock. Any goroutine may call it. It does not wake the Loop.
 func (l *Loop) Post(task func()) { l.tasks.Put(task) }
 
+// Do is Post for a task that is to run soon, and needs no step after it. It never blocks.
+func (l *Loop) Do(task func()) {
+	l.Post(task)
+	signal(l.call)
+}
+
 // RunTasks runs those that have been posted. The caller holds the lock.
 func (l *Loop) RunTasks() {
 	for _, task := range l.tasks.Take() {
@@ -54,9 +69,11 @@ func (l *Loop) RunTasks() {
 }
 
 // Kick has the Loop take a step soon. It never blocks.
-func (l *Loop) Kick() {
+func (l *Loop) Kick() { signal(l.wake) }
+
+func signal(c chan<- struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }

@@ -70,10 +70,10 @@ func (o *Owner) Publish(of *peer.Peer) (changed bool) {
 	p := o.backups[of.Index]
 	view := peerView{process: p.Process, usable: p.Fit(), rests: p.Rests(), serving: p.Condition.Serving || p.Condition.Untried, extends: p.Extends, silent: p.Silent(), far: p.Process != 0 && p.RoundTrip > budget.NearRoundTrip}
 	if t := p.pact; t != nil {
-		t.winnable.Store(p.CouldWin(t.arbiters))
-		t.hopeless.Store((p.Gone() || p.Process != t.id.Backup) && !t.panel.CouldElect(t.id, t.id.Owner))
-		t.verdictTime.Store(int64(t.panel.VerdictTime()))
-		if t.until.Store(int64(p.side.SendUntil())); !t.ending && p.side.State() == lease.Open {
+		update(&t.winnable, p.CouldWin(t.arbiters))
+		update(&t.hopeless, (p.Gone() || p.Process != t.id.Backup) && !t.panel.CouldElect(t.id, t.id.Owner))
+		update(&t.verdictTime, int64(t.panel.VerdictTime()))
+		if update(&t.until, int64(p.side.SendUntil())); !t.ending && p.side.State() == lease.Open {
 			view.pact = t
 		}
 	}
@@ -86,4 +86,16 @@ func (o *Owner) Publish(of *peer.Peer) (changed bool) {
 		return true
 	}
 	return false
+}
+
+type atomicOf[T any] interface {
+	Load() T
+	Store(T)
+}
+
+// update stores a value only if it is new, since a store takes the cache line from every shard.
+func update[T comparable](to atomicOf[T], value T) {
+	if to.Load() != value {
+		to.Store(value)
+	}
 }

@@ -69,6 +69,17 @@ func (o *Owner) Demand(to *peer.Peer, calledAt mono.Time) Demand {
 	return d
 }
 
+// attend has what is urgent sent to the peer. Only a step opens a pact.
+func (p *backupPeer) attend() {
+	if p.pact != nil {
+		p.pact.takeMail()
+	} else if p.wanted.Load() {
+		p.owner.loop.Kick()
+		return
+	}
+	p.owner.config.Attend(p.Peer)
+}
+
 // Call is what the Owner has put into a request, until its outcome is known.
 type Call struct {
 	to      *backupPeer

@@ -158,8 +158,10 @@ func (c *Cover) introduce(earlier *session, d *message.Description, chosen []*ba
 		}
 	}
 
+	for _, p := range chosen {
+		p.attend()
+	}
 	o.loop.Unlock()
-	o.loop.Kick()
 	await(done, len(chosen), budget.IntroduceWithin)
 	o.loop.Lock()
 

@@ -275,6 +275,6 @@ func (l *leases) send(a ask, receipt *Receipt) {
 		a.granted, *receipt = granted, append(*receipt, awaitedGrant{a.bond.pact, granted})
 	}
 	if a.bond.pact.mail.Put(a); a.urgent || receipt != nil {
-		l.owner.loop.Kick()
+		l.owner.loop.Do(a.bond.pact.with.attend)
 	}
 }

@@ -26,6 +26,8 @@ type Config struct {
 	Log     *slog.Logger
 	// Reclaim has this edge take a session over from its own last lease. It must not wait.
 	Reclaim func(*message.Description, message.Lease, mono.Time)
+	// Attend has a peer called as soon as its Demand says, without a step for all the others. It is called under the loop's lock.
+	Attend func(*peer.Peer)
 }
 
 // Owner is an edge's part as the one that serves sessions. Its methods are called under the loop's lock, unless they say otherwise.

@@ -17,6 +17,7 @@ import (
 // pact is the owner's record of an open pact and its sessions.
 type pact struct {
 	id       lease.Pact
+	with     *backupPeer
 	arbiters []message.Arbiter
 	timing
 	outlivesZone bool // its backup could win it after the loss of the owner's whole zone, if it could call the other arbiters
@@ -163,7 +164,7 @@ func (p *backupPeer) openPact(now mono.Time) {
 	timing := p.timingFor(now)
 	p.side.Open(now, o.config.Process, p.Process, timing.extension+timing.margin)
 	p.pact = &pact{
-		id: p.side.Pact(), arbiters: arbiters, panel: o.peers.NewPanel(arbiters), bonds: map[message.HoldID]*bond{},
+		id: p.side.Pact(), with: p, arbiters: arbiters, panel: o.peers.NewPanel(arbiters), bonds: map[message.HoldID]*bond{},
 		timing: timing, left: left{heeded: p.HeedsLeft}, outlivesZone: p.Extends && o.peers.CouldWinAlone(p.Peer, arbiters, nil),
 		usedAt: now, openedAt: now, renewedAt: o.loop.Clock.Now(), closed: make(chan struct{}), resumed: p.resumes,
 	}
