@@ -23,6 +23,9 @@ func (c *Cover) serveInterim(now mono.Time) {
 	interim, over := c.backups.Interim()
 	if interim {
 		c.conn.Check()
+	} else if !c.backups.Worn() { // the rest would read the session's lineup, which is seldom in the processor's cache
+		c.noteRotation(now)
+		return
 	}
 	asksAgain := c.CanAskAgain(now)
 	switch {
@@ -40,15 +43,14 @@ func (c *Cover) CanAskAgain(now mono.Time) bool { return c.overlaps && !c.MayBeL
 // MayBeLockedOut reports whether one of our clients may have a token of a secret that has gone. A new offer would then be refused,
 // so its session is kept as a stock client's is. The backups are told, since they may restart and not know of that secret.
 func (c *Cover) MayBeLockedOut(now mono.Time) bool {
+	return c.noteRotation(now) || c.overlaps && c.hasToken && c.backups.Stock()
+}
+
+// noteRotation reports whether the secret of such a token has gone since the session came to this edge, and tells the backups if it has.
+func (c *Cover) noteRotation(now mono.Time) bool {
 	rotatedWithin := c.shared.RotatedWithin
-	if !c.overlaps || !c.hasToken {
-		return false
-	}
-	if c.backups.Stock() {
-		return true
-	}
-	rotated := rotatedWithin != nil && rotatedWithin(now.Sub(c.sender.Arrival().At))
-	if rotated {
+	rotated := c.overlaps && c.hasToken && rotatedWithin != nil && rotatedWithin(now.Sub(c.sender.Arrival().At))
+	if rotated && !c.backups.Stock() {
 		c.backups.MarkStock()
 	}
 	return rotated
