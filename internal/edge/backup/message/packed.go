@@ -11,8 +11,8 @@ import (
 //
 // Inside it, fields go by their position, since their names would be nine tenths of its size. So a struct there can grow only at its end.
 type Packed[T any] struct {
-	value *T // at the sender, until it is encoded
-	data  []byte
+	encode func() ([]byte, error) // at the sender, if it has put that off
+	data   []byte
 }
 
 var format = func() *codec.MsgpackHandle {
@@ -31,19 +31,23 @@ var encoders = sync.Pool{New: func() any { return &encoder{Encoder: codec.NewEnc
 
 // Pack encodes a value now, so that it can be dropped.
 func Pack[T any](value *T) (Packed[T], error) {
-	data, err := Packed[T]{value: value}.MarshalBinary()
+	data, err := encode(value)
 	return Packed[T]{data: data}, err
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
 func (p Packed[T]) MarshalBinary() ([]byte, error) {
-	if p.value == nil {
+	if p.encode == nil {
 		return p.data, nil
 	}
+	return p.encode()
+}
+
+func encode(value any) ([]byte, error) {
 	e := encoders.Get().(*encoder)
 	defer encoders.Put(e)
 	e.ResetBytes(&e.scratch)
-	err := e.Encode(p.value)
+	err := e.Encode(value)
 	return bytes.Clone(e.scratch), err
 }
 
@@ -56,8 +60,10 @@ func (p *Packed[T]) UnmarshalBinary(data []byte) error {
 // Unpack decodes what has been received.
 func (p Packed[T]) Unpack(into *T) error { return codec.NewDecoderBytes(p.data, format).Decode(into) }
 
-// PackLater returns a Packed that is encoded only when it is sent. The value must not change any more.
-func PackLater[T any](value *T) Packed[T] { return Packed[T]{value: value} }
+// PackLater returns a Packed that is encoded only when it, or a copy of it, is first sent. The value must not change any more.
+func PackLater[T any](value *T) Packed[T] {
+	return Packed[T]{encode: sync.OnceValues(func() ([]byte, error) { return encode(value) })}
+}
 
 // Bytes returns the encoded value, or nothing if there is none.
 func (p Packed[T]) Bytes() []byte { return p.data }

@@ -231,13 +231,14 @@ func (l *leases) ask(conn Conn, session Session, receipt *Receipt) {
 	}
 	state, terms := session.State(needsSecrets != [lease.MaxBackups]bool{}), l.packets.Ask(conn.Counts().Packets)
 	l.flagged = state.Flagged
+	packed := message.PackLater(&state)
 	exposed := !l.covered // no backup could take over, so one is told at once
 	for r := range lease.Rank(lease.MaxBackups) {
 		if !l.packets.Leasing(r) {
 			continue
 		}
 		b := l.bonds[r]
-		next := &message.Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Path: conn.Path(), State: message.PackLater(&state), Added: state.Added, Dropped: state.Dropped, Terms: state.LeaseTerms()}
+		next := &message.Lease{Hold: b.hold, Limit: terms.Limit, Number: terms.Number, Path: conn.Path(), State: packed, Added: state.Added, Dropped: state.Dropped, Terms: state.LeaseTerms()}
 		if next.Witnessed = state.Witnessed && b.pact.appealable && b.session.lineup.Load().mayStayAt(b.place); !next.Witnessed {
 			b.unwitnessed = terms.Number
 		}
