@@ -168,46 +168,67 @@ type totals struct {
 	connecting             int     // viewers whose handshake or migration is under way
 }
 
+// seats is the traffic of some viewers. Prices are linear, so that is added up first and priced once.
+type seats struct {
+	count int
+	rate  Rate
+}
+
+func (s *seats) add(r Rate) { s.count, s.rate = s.count+1, s.rate.Plus(r) }
+
+func (p *prices) ofSeats(s seats) load { return p.ofTraffic(s.rate).plus(float64(s.count), p.seat) }
+
 // total adds the viewers up. Those who had not settled at wholeAt, when nobody was last lowered, are the crowd.
 func (p *prices) total(now, wholeAt mono.Time, viewers []Viewer) (t totals) {
-	t.viewers, t.prices, t.wanted[processor] = len(viewers), *p, p.senders
+	var lowest, wanted, moving, unpriced, arriving, crowd, promised, promisedTime seats
+	var rise, swell, drift Rate
+	var flow [len(t.flow)]seats
 	for i := range viewers {
 		v := &viewers[i]
-		lowest, wanted := p.of(v.Demand[Bottom]), p.of(v.Demand[0])
-		t.lowest, t.wanted = t.lowest.plus(1, lowest), t.wanted.plus(1, wanted)
-		t.rise = t.rise.plus(1, p.of(v.peak(Bottom))).plus(-1, lowest)
+		low, high, age := v.Demand[Bottom], v.Demand[0], now.Sub(v.Since)
+		lowest.add(low)
+		wanted.add(high)
+		rise, swell, drift = rise.Plus(v.Rise[Bottom]), swell.Plus(v.Swell), drift.Plus(v.Drift)
 		t.allotted, t.sending = t.allotted.Plus(v.peak(v.Steps)), t.sending.Plus(v.Sending)
-		t.swell, t.drift = t.swell.plus(1, p.ofTraffic(v.Swell)), t.drift.plus(1, p.ofTraffic(v.Drift))
-		t.lowestBits, t.wantedBits = t.lowestBits+v.Demand[Bottom].Bits, t.wantedBits+v.Demand[0].Bits
-		for level, flow := range v.Flow {
-			t.flow[level] = t.flow[level].plus(1, p.of(cmp.Or(flow, v.Sending)))
+		for level := range v.Flow {
+			flow[level].add(cmp.Or(v.Flow[level], v.Sending))
 		}
-		if now.Sub(v.Since) < settledAfter {
+		if age < settledAfter {
 			if t.recent++; v.Moved {
 				t.recentMovers++
 			}
 		}
 		if !v.Moved {
 			t.natives++
-		} else if now.Sub(v.Since) < group {
-			t.moving = t.moving.plus(1, lowest)
+		} else if age < group {
+			moving.add(low)
 		}
-		if v.Moved && now.Sub(v.Since) < pricedAfter {
-			t.unpriced += wanted[processor]
+		if v.Moved && age < pricedAfter {
+			unpriced.add(high)
 		}
 		if !v.Playing || v.Migrating {
 			t.connecting++
 		}
-		promised := wanted
+		owed := high
 		if !v.settled(now) {
-			if promised = lowest; now.Sub(v.Since) < group && (!v.Moved || v.Fresh) {
-				t.arrivals, t.arriving = t.arrivals+1, t.arriving.plus(1, lowest)
+			if owed = low; age < group && (!v.Moved || v.Fresh) {
+				arriving.add(low)
 			}
 		}
-		if !v.settled(wholeAt) {
-			promised[processor], t.crowd = lowest[processor], t.crowd+lowest[processor]
+		if promised.add(owed); !v.settled(wholeAt) {
+			owed = low
+			crowd.add(low)
 		}
-		t.promised = t.promised.plus(1, promised)
+		promisedTime.add(owed)
+	}
+	t.viewers, t.prices, t.arrivals = len(viewers), *p, arriving.count
+	t.lowest, t.wanted, t.moving, t.arriving, t.promised = p.ofSeats(lowest), p.ofSeats(wanted), p.ofSeats(moving), p.ofSeats(arriving), p.ofSeats(promised)
+	t.wanted[processor] += p.senders
+	t.promised[processor], t.crowd, t.unpriced = p.ofSeats(promisedTime)[processor], p.ofSeats(crowd)[processor], p.ofSeats(unpriced)[processor]
+	t.rise, t.swell, t.drift = p.ofTraffic(rise), p.ofTraffic(swell), p.ofTraffic(drift)
+	t.lowestBits, t.wantedBits = lowest.rate.Bits, wanted.rate.Bits
+	for level := range flow {
+		t.flow[level] = p.ofSeats(flow[level])
 	}
 	return t
 }

@@ -3,6 +3,7 @@ package overload
 import (
 	"math"
 	"testing"
+	"time"
 
 	"spillway.example/spillway/internal/base/mono"
 )
@@ -49,5 +50,15 @@ func TestANewcomerThatMigratesIsPromisedOnlyItsLowestLayers(t *testing.T) {
 	viewers := []Viewer{{Moved: true, Fresh: true, Demand: layers}}
 	if young, old := p.total(0, 0, viewers), p.total(mono.Time(settledAfter), 0, viewers); young.promised[bits] != young.lowest[bits] || old.promised[bits] != old.wanted[bits] {
 		t.Errorf("it is promised %v, and later %v", young.promised, old.promised)
+	}
+}
+
+func BenchmarkTotal(b *testing.B) {
+	p, viewers := prices{seat: load{processor: 1e-4}, bit: load{bits: 1e-9}, packet: load{packets: 1e-6}}, make([]Viewer, 5000)
+	for i := range viewers {
+		viewers[i] = Viewer{Since: mono.Start.Add(time.Duration(i) * 12 * time.Millisecond), Playing: true, Sending: Rate{64e3, 15}}
+	}
+	for b.Loop() {
+		p.total(mono.Start.Add(time.Minute), mono.Start.Add(time.Minute), viewers)
 	}
 }
