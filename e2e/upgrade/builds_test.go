@@ -54,7 +54,7 @@ var nextRelease = []struct{ file, behind, code string }{
 			}
 		}()
 	`},
-	{"edge/backup/message/packed.go", "err := e.Encode(p.value)\n", `
+	{"edge/backup/message/packed.go", "err := e.Encode(value)\n", `
 		switch head := e.scratch[0]; {
 		case head < 0x9f:
 			e.scratch[0]++
