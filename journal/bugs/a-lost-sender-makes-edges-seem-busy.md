@@ -12,6 +12,7 @@ Found by: a model tester, in 6 of 40 seeds
 A second offer ran out of time in the door's line, and the door took any such end for a line that was too long.
 
 **Fix.** If the edge has answered no offer during the whole wait, and its last word was not that credit is scarce, the door says `unavailable`, and that the edge has yet to answer (`placement/line.go`). It is still a refusal, so another edge's `full` does not stand for the fleet.
+An answer of `unavailable` does not count as one, since that is how the edge ends its wait for the stream. While it did count, a rare seed still said `busy`.
 
 **Cost.** None was measured.
 

@@ -80,9 +80,11 @@ func (a *account) usableBy(offer *Offer) mono.Time {
 }
 
 // holdsOffersSince reports whether the node has had offers under way since some time, and has answered none, without having said that it is short.
-// It may be waiting for their stream, so nothing shows that viewers come too fast.
+// It may be waiting for their stream, so nothing shows that viewers come too fast. Nor does the answer with which such a wait ends.
 func (a *account) holdsOffersSince(at mono.Time) bool {
-	return a.underWay > 0 && !a.credit.Scarce && !slices.ContainsFunc(a.last[:], func(last lastAnswer) bool { return last.at >= at })
+	return a.underWay > 0 && !a.credit.Scarce && !slices.ContainsFunc(a.last[:], func(last lastAnswer) bool {
+		return last.at >= at && (last.Refusal == nil || last.Reason != signal.Unavailable)
+	})
 }
 
 // lacksRoom reports whether the node's last word was that it has no seat for the offer.

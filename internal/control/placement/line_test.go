@@ -226,3 +226,12 @@ func TestALineThatEndsIsNotAnsweredAllAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEdgeThatEndsAWaitForAStreamIsNotTakenForOneThatAdmitsTooSlowly(t *testing.T) {
+	for refusal, holds := range map[*signal.Refusal]bool{nil: false, {Reason: signal.Full}: false, {Reason: signal.Unavailable}: true} {
+		a := account{underWay: 1}
+		if a.last[mover] = (lastAnswer{Refusal: refusal, at: mono.Start.Add(time.Second)}); a.holdsOffersSince(mono.Start) != holds {
+			t.Errorf("after the answer %v, that it holds offers is %v", refusal, !holds)
+		}
+	}
+}
