@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/fnv"
-	"maps"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -33,8 +31,8 @@ type View struct {
 	namesakes map[string][]Member // by the name that they go without
 	byRole    map[Role][]Member
 	byZone    map[roleInZone][]Member
-	doors     map[DoorKind]map[string][]Member // by zone
-	digest    []byte                           // of the names and addresses in Alive, and which are drained
+	doors     map[DoorKind]zonedDoors
+	digest    []byte // of the names and addresses in Alive, and which are drained
 }
 
 type roleInZone struct {
@@ -46,7 +44,7 @@ func newView(alive, absent []Member) *View {
 	v := &View{
 		Alive: alive, Absent: absent,
 		byName: map[string]Member{}, aliases: map[string]string{}, namesakes: map[string][]Member{},
-		byRole: map[Role][]Member{}, byZone: map[roleInZone][]Member{}, doors: map[DoorKind]map[string][]Member{},
+		byRole: map[Role][]Member{}, byZone: map[roleInZone][]Member{}, doors: map[DoorKind]zonedDoors{},
 	}
 	byName := func(a, b Member) int { return cmp.Compare(a.Name, b.Name) }
 	slices.SortFunc(alive, byName)
@@ -71,10 +69,10 @@ func newView(alive, absent []Member) *View {
 	}
 	v.digest = binary.BigEndian.AppendUint64(nil, digest)
 	for _, kind := range []DoorKind{{}, {HTTPS: true}, {Public: true}, {HTTPS: true, Public: true}} {
-		v.doors[kind] = doorsByZone(alive, kind)
-		zones := maps.Clone(v.doors[kind])
+		zones := doorsByZone(alive, kind)
+		v.doors[kind] = listByZone(zones)
 		kind.Crowd = true
-		v.doors[kind] = spareTheTree(zones)
+		v.doors[kind] = listByZone(spareTheTree(zones))
 	}
 	return v
 }
@@ -142,40 +140,7 @@ func (v *View) WithRole(role Role) []Member { return v.byRole[role] }
 func (v *View) InZone(role Role, zone string) []Member { return v.byZone[roleInZone{role, zone}] }
 
 // Doors returns the live members of a zone to whose doors clients are sent.
-func (v *View) Doors(zone string) []Member { return v.doors[DoorKind{}][zone] }
-
-// SampleDoors picks at random among the live members that have a front door
-// of the kind: up to n in the given zone, and up to n elsewhere.
-func (v *View) SampleDoors(kind DoorKind, zone string, n int) (near, far []Member) {
-	for other, doors := range v.doors[kind] {
-		if other != zone {
-			far = append(far, Sample(doors, n)...)
-		}
-	}
-	if len(v.InZone(Edge, zone)) > 0 {
-		kind.Crowd = false // the viewers of a zone with few doors need all of them to stay there
-	}
-	return Sample(v.doors[kind][zone], n), Sample(far, n)
-}
-
-// Sample returns n of the members at random, or all if there are no more. Its
-// cost does not depend on how many there are.
-func Sample(members []Member, n int) []Member {
-	n = min(n, len(members))
-	picked := make([]int, 0, n)
-	for top := len(members) - n; top < len(members); top++ { // Floyd's algorithm
-		i := rand.N(top + 1)
-		if slices.Contains(picked, i) {
-			i = top
-		}
-		picked = append(picked, i)
-	}
-	sample := make([]Member, n)
-	for to, from := range rand.Perm(n) {
-		sample[to] = members[picked[from]]
-	}
-	return sample
-}
+func (v *View) Doors(zone string) []Member { return v.doors[DoorKind{}].in(zone) }
 
 // covers reports whether live members have all of the member's roles.
 func (v *View) covers(member Member) bool {
