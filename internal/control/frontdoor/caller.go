@@ -79,10 +79,10 @@ func (d *Door) checkOwner(r *http.Request, c *caller, sdp string) error {
 }
 
 // moved reports whether the viewer may take one of the seats that are kept for those who have lost theirs.
-func (c caller) moved() bool { return c.played && c.replaces == "" }
+func (c *caller) moved() bool { return c.played && c.replaces == "" }
 
 // left returns the ticket of the edge that the viewer is leaving, if it is.
-func (c caller) left() token.Ticket {
+func (c *caller) left() token.Ticket {
 	if c.replaces != "" {
 		return token.Ticket{}
 	}
@@ -90,7 +90,7 @@ func (c caller) left() token.Ticket {
 }
 
 // comesFrom reports whether the caller's ticket is of edges that are members, or lately were.
-func (c caller) comesFrom(members *fleet.View) bool {
+func (c *caller) comesFrom(members *fleet.View) bool {
 	_, seated := members.Find(c.ticket.Edge)
 	_, played := members.Find(c.ticket.Played.Edge)
 	return seated && played

@@ -148,11 +148,11 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 	left := caller.left()
 	fled := left.Edges()
 	caller.came = mono.Now().Add(-intake.Waited(r))
-	edge, reply, err := d.seatScreen(r.Context(), caller, request)
+	edge, reply, err := d.seatScreen(r.Context(), &caller, &request)
 	if err == nil && request.Moved && (reply.Load.Queued || !reply.Load.HasRoomFor(false, reply.Needs)) && d.neverConnected(r.Context(), caller.ticket.Played) {
 		d.abandon(edge, reply.Grant.Session) // its seat was one that no newcomer could have had
 		caller.played, request.Moved = false, false
-		edge, reply, err = d.seat(r.Context(), caller, request)
+		edge, reply, err = d.seat(r.Context(), &caller, &request)
 	}
 	if err != nil {
 		return d.config.Joins.Defer(d.sendOn(err, fled), request.Moved)
@@ -203,8 +203,9 @@ func (d *Door) watch(w http.ResponseWriter, r *http.Request) error {
 
 // seat finds an edge for a viewer: one that gets all its streams, or else one that gets some.
 // That is also better than an edge which the viewer has just failed to reach.
-func (d *Door) seat(ctx context.Context, caller caller, request signal.WatchRequest) (edge string, reply placement.Reply, err error) {
+func (d *Door) seat(ctx context.Context, caller *caller, wanted *signal.WatchRequest) (edge string, reply placement.Reply, err error) {
 	var partial atomic.Pointer[string]
+	request := *wanted
 	request.Door = d.config.Name
 	came, nameless := time.Now(), slices.ContainsFunc(request.Streams, func(s signal.Subscription) bool { return s.After != nil && s.Seen.Name == 0 })
 	offer := func(prefer string, request signal.WatchRequest) placement.Offer {

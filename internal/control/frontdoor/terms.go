@@ -30,7 +30,7 @@ func uniqueNow() int64 { return time.Now().UnixNano() + rand.Int64N(int64(time.M
 
 // terms returns those of the session that a caller asks for. It stays the screen that its ticket names.
 // A new screen is as old as its player says, since those that wait for a broadcast come in any order. A false claim only has it ended first.
-func (c caller) terms() signal.Terms {
+func (c *caller) terms() signal.Terms {
 	terms := c.scope.Terms
 	if terms.Limit() {
 		terms.Opened = uniqueNow()
@@ -43,7 +43,7 @@ func (c caller) terms() signal.Terms {
 
 // screen returns the one that the caller has been, or zero. A ticket that has outlasted its secret names no holder.
 // A token for more screens makes it a new one, so that it can come back after it was ended, and gives the account's limit.
-func (c caller) screen() int64 {
+func (c *caller) screen() int64 {
 	raised := c.ticket.Screens > 0 && c.scope.Terms.Screens > c.ticket.Screens && c.replaces == ""
 	if raised || cmp.Or(c.ticket.Holder.Name, c.holder.Name) != c.holder.Name {
 		return 0
@@ -61,7 +61,7 @@ func (d *Door) askToWatch(ctx context.Context, edge string, request signal.Watch
 
 // seatScreen is seat for a viewer that may be coming back after its screen was ended. Its last edges know, and are asked while a seat is found.
 // If they are silent it is let in, since that is why viewers move. The account's owner then ends it again.
-func (d *Door) seatScreen(ctx context.Context, caller caller, request signal.WatchRequest) (string, placement.Reply, error) {
+func (d *Door) seatScreen(ctx context.Context, caller *caller, request *signal.WatchRequest) (string, placement.Reply, error) {
 	if caller.screen() == 0 || request.Terms.Screens == 0 {
 		return d.seat(ctx, caller, request)
 	}

@@ -79,14 +79,16 @@ func (l *ledger) choose(now mono.Time, candidates []Candidate, offer *Offer, ove
 	if offer.Moved {
 		enough = fewForMovers
 	}
-	hinted := map[bool]bool{} // by Near
-	for _, candidate := range candidates {
-		hinted[candidate.Near] = hinted[candidate.Near] || candidate.Load != nil && !candidate.Own
+	var nearHinted, farHinted bool
+	for _, c := range candidates {
+		if c.Load != nil && !c.Own {
+			nearHinted, farHinted = nearHinted || c.Near, farHinted || !c.Near
+		}
 	}
 	emptiest := rating{prospect: silent + 1}
 	own, fullest := emptiest, 0.0
 	for i, candidate := range candidates {
-		if !hinted[candidate.Near] && !candidate.Own {
+		if hinted := candidate.Near && nearHinted || !candidate.Near && farHinted; !hinted && !candidate.Own {
 			// Ranked as unknown, the rest would never be tried once one had replied.
 			candidate.Load = &assumedEmpty
 		} else if candidate.Load == nil && candidate.Rank != affinity.Elsewhere {

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
@@ -14,11 +13,11 @@ const hintsEvery = 100 * time.Millisecond
 
 // confirmFull holds back the refusal of an offer, in a fleet that is too large to poll, until the tree's hints are newer than the offer.
 // They name the emptiest edges, so they then show any seat that was free when it came. It returns nil as soon as they show one.
-func (p *Pool) confirmFull(ctx context.Context, came mono.Time, offer Offer, full error) error {
+func (p *Pool) confirmFull(ctx context.Context, came mono.Time, offer *Offer, full error) error {
 	for {
 		now, candidates := mono.Now(), p.config.Candidates()
 		switch waited, newest := now.Sub(came), newestHint(candidates); {
-		case slices.ContainsFunc(p.ledger.withRoom(now, candidates, &offer), func(name string) bool { return name != offer.Avoid }):
+		case p.ledger.anyHasRoom(now, candidates, offer, offer.Avoid):
 			return nil
 		case newest == 0:
 			return &OutOfReach{Refusal: signal.Refuse(signal.Unavailable, "this door reaches no origin, so it does not know which %s has room", p.config.Role)}

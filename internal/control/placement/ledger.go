@@ -260,16 +260,14 @@ func (l *ledger) silentLoads(now, fedAt mono.Time, candidates []Candidate) map[s
 	return loads
 }
 
-// withRoom returns the candidates that have room, by a hint or a reply.
-func (l *ledger) withRoom(now mono.Time, candidates []Candidate, offer *Offer) (names []string) {
+// anyHasRoom reports whether a candidate other than the excepted one has room, by a hint or a reply.
+func (l *ledger) anyHasRoom(now mono.Time, candidates []Candidate, offer *Offer, except string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, candidate := range candidates {
-		if prospect, _ := l.assess(now, candidate, offer); prospect.hopeful() && prospect != nearUnknown && prospect != farUnknown {
-			names = append(names, candidate.Name)
-		}
-	}
-	return names
+	return slices.ContainsFunc(candidates, func(c Candidate) bool {
+		prospect, _ := l.assess(now, c, offer)
+		return c.Name != except && prospect.hopeful() && prospect != nearUnknown && prospect != farUnknown
+	})
 }
 
 // shortage returns what one of the candidates has lately said that it lacks for its free seats, if any has.

@@ -126,22 +126,22 @@ func (p *Pool) Place(ctx context.Context, offer Offer) (node string, reply Reply
 	if offer.Returns {
 		p.turns[offer.Moved].noteReturn(mono.Now())
 	}
-	if node, reply, err = p.place(ctx, offer); isQueued(signal.AsRefusal(err)) {
+	if node, reply, err = p.place(ctx, &offer); isQueued(signal.AsRefusal(err)) {
 		now := mono.Now()
 		err = p.turns[offer.Moved].next(now, *signal.AsRefusal(err), func() float64 { return p.ledger.joinRate(now, offer.Moved) })
 	}
 	return node, reply, err
 }
 
-func (p *Pool) place(ctx context.Context, offer Offer) (node string, reply Reply, err error) {
+func (p *Pool) place(ctx context.Context, offer *Offer) (node string, reply Reply, err error) {
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter-mono.Now().Sub(offer.Came))
 	defer cancel()
 	s, began := p.newSearch(offer), mono.Now()
 	for _, name := range p.ledger.dueProbes(began, s.candidates) {
 		go p.probe(name)
 	}
-	if offer.Prefer == "" && len(p.ledger.withRoom(began, s.candidates, &offer)) == 0 {
-		if refusal := p.sharedRefusal(began, &offer); refusal != nil {
+	if offer.Prefer == "" && !p.ledger.anyHasRoom(began, s.candidates, offer, "") {
+		if refusal := p.sharedRefusal(began, offer); refusal != nil {
 			return "", Reply{}, refusal
 		}
 	}
@@ -149,7 +149,7 @@ func (p *Pool) place(ctx context.Context, offer Offer) (node string, reply Reply
 		s = p.newSearch(offer)
 		node, reply, err = s.run(ctx)
 	}
-	p.conclude(mono.Now(), &offer, err)
+	p.conclude(mono.Now(), offer, err)
 	if err == nil || signal.AsRefusal(err).Reason != signal.Full || s.unpolled <= 0 {
 		return node, reply, err
 	}
@@ -157,13 +157,13 @@ func (p *Pool) place(ctx context.Context, offer Offer) (node string, reply Reply
 		return "", Reply{}, err
 	}
 	node, reply, err = p.newSearch(offer).run(ctx)
-	p.conclude(mono.Now(), &offer, err)
+	p.conclude(mono.Now(), offer, err)
 	return node, reply, err
 }
 
-func (p *Pool) newSearch(offer Offer) *search {
+func (p *Pool) newSearch(offer *Offer) *search {
 	s := &search{
-		pool: p, offer: offer, hedgeAfter: p.replyTime.hedgeAfter(), creditBy: mono.Now().Add(creditWait),
+		pool: p, offer: *offer, hedgeAfter: p.replyTime.hedgeAfter(), creditBy: mono.Now().Add(creditWait),
 		asked: map[string]bool{}, far: map[string]bool{}, waiting: map[string]mono.Time{},
 		outcomes: make(chan outcome), over: make(chan struct{}),
 	}
