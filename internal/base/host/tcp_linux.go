@@ -76,7 +76,11 @@ func (l *rawListener) Accept() (net.Conn, error) {
 	if err != nil || errno != 0 {
 		return nil, &net.OpError{Op: "accept", Net: "tcp", Addr: l.addr, Err: cause("accept4", err, errno)}
 	}
-	return newRawConn(os.NewFile(accepted, "tcp"), l.addr, addressOf(&peer)), nil
+	var own unix.RawSockaddrInet6
+	size := uint32(unix.SizeofSockaddrInet6)
+	// If that fails, the address is unspecified.
+	_, _, _ = unix.RawSyscall(unix.SYS_GETSOCKNAME, accepted, uintptr(unsafe.Pointer(&own)), uintptr(unsafe.Pointer(&size)))
+	return newRawConn(os.NewFile(accepted, "tcp"), addressOf(&own), addressOf(&peer)), nil
 }
 
 func addressOf(raw *unix.RawSockaddrInet6) net.Addr {
@@ -99,7 +103,7 @@ type socket interface {
 	SetWriteDeadline(time.Time) error
 }
 
-// rawConn is a TCP connection. The local address of one that was accepted is its listener's.
+// rawConn is a TCP connection.
 type rawConn struct {
 	socket
 	raw           syscall.RawConn

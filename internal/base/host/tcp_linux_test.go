@@ -33,12 +33,15 @@ func connect(t *testing.T, listenAt, dial string) (listener net.Listener, caller
 	return listener, caller, called
 }
 
-func TestAListenerKnowsWhoCalls(t *testing.T) {
+func TestAnAcceptedConnectionKnowsBothAddresses(t *testing.T) {
 	for listenAt, dial := range map[string]string{"127.0.0.1": "127.0.0.1", "0.0.0.0": "127.0.0.1", "::1": "::1"} {
 		t.Run(listenAt, func(t *testing.T) {
 			_, caller, called := connect(t, listenAt, dial)
 			if got, want := called.RemoteAddr().(*net.TCPAddr).String(), caller.LocalAddr().String(); got != want {
-				t.Errorf("got %s, want %s", got, want)
+				t.Errorf("the caller is %s, want %s", got, want)
+			}
+			if got, want := called.LocalAddr().(*net.TCPAddr).String(), caller.RemoteAddr().String(); got != want {
+				t.Errorf("it has called %s, want %s", got, want)
 			}
 		})
 	}
@@ -86,4 +89,26 @@ func TestAConnectionFailsAsThoseOfPackageNetDo(t *testing.T) {
 	go listener.Close()
 	_, err = listener.Accept()
 	expect("a closed listener", err, net.ErrClosed)
+}
+
+// An http.Server stops for good at any error that is not temporary.
+func TestAListenerOutlastsALackOfFiles(t *testing.T) {
+	listener, _, _ := connect(t, "127.0.0.1", "127.0.0.1")
+	waiting, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer waiting.Close()
+	var limit syscall.Rlimit
+	if err := errors.Join(syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit), syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max})); err != nil {
+		t.Fatal(err)
+	}
+	_, err = listener.Accept()
+	_ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit) // it was in force a moment ago
+	if failure, ok := errors.AsType[*net.OpError](err); !ok || !failure.Temporary() || !errors.Is(err, syscall.EMFILE) {
+		t.Fatalf("without files: %v", err)
+	}
+	if called, err := listener.Accept(); err != nil || called.Close() != nil {
+		t.Errorf("with files again: %v", err)
+	}
 }
