@@ -12,7 +12,7 @@ const (
 	repairTransitBehind = 250 * time.Millisecond
 	// A repair is worth more than a new frame as late: the frames behind the hole are at the viewer, which is then up to date at once.
 	// So it may be snugGrace later on a link with a little room, and ampleGrace on one that carries half as much again.
-	// Once a later keyframe has left, that does the same. The larger grace leaves a quarter of a second for a radio's stall, within 2 s.
+	// Once a later keyframe has left, the smaller grace would only hold that up. The larger grace leaves a quarter of a second for a radio's stall, within 2 s.
 	snugGrace, ampleGrace = 450 * time.Millisecond, 900 * time.Millisecond
 	// A crowd's goodbyes are soon over. The lag and the losses that they cause outlast them by up to this long.
 	overrunOutlasted = 1500 * time.Millisecond
@@ -49,6 +49,8 @@ func (tx *Sender) repairable(now mono.Time, s *stream, seq uint16) *media.Frame 
 		transit = max(transit, repairTransitBehind)
 	case !behind && f.Position >= s.key:
 		transit -= tx.repairGrace()
+	case !behind && !s.outdated(f) && tx.repairGrace() == ampleGrace: // a player that does not leap to the keyframe waits at the hole
+		transit -= ampleGrace
 	}
 	if s.frames.Stale(now, f, transit) {
 		return nil

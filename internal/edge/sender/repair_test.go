@@ -271,3 +271,24 @@ func TestALateEdgeRepairsALayerThatWasLeftIfItsViewerStillWaits(t *testing.T) {
 		}
 	}
 }
+
+func TestABurstThatEndsBehindAKeyframeIsRepairedWhole(t *testing.T) {
+	const silence = 950 * ms
+	s := sitting{cameras: []camera{{fps: 10, rates: []int{64e3}, keyRatio: 3}}, link: clearLink, length: 16 * time.Second}
+	for seed := range uint64(4) {
+		var from mono.Time
+		r := s.play(seed, func(r *theatre) {
+			cut := clearLink
+			if cut.Cut = link.Down; from == 0 && r.now.Sub(mono.Start) > sittingChange && r.screens[0].frame%20 == 15 {
+				from = r.now
+				r.down.model.Set(cut)
+			} else if from != 0 && r.now == from.Add(silence) {
+				r.down.model.Set(clearLink)
+			}
+		})
+		// The next frame shows the hole, and the repairs take a round trip.
+		if r.gap > silence+300*ms || r.skips > 0 {
+			t.Errorf("seed %d: %+v", seed, r.seen)
+		}
+	}
+}
