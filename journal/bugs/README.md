@@ -215,6 +215,8 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A bucket's URL with one slash records to a local folder](bucket-with-one-slash.md)
 - [A door that was behind sent a crowd round doors that were as busy](busy-door-sends-a-crowd-round.md)
 - [A busy edge gives our reconnecting clients no backups](busy-edge-gives-no-backups.md)
+- [A burst of loss that ended behind a keyframe cost another 0.7 s](burst-behind-a-keyframe.md)
+- [Bursts of loss on a sparse stream lowered thousands of viewers for up to 40 s](bursts-pass-for-a-shared-link.md)
 - [Busy edges are emptied onto other busy edges](busy-edges-empty-onto-each-other.md)
 - [A busy node could not catch up after a change of relay](busy-node-could-not-catch-up.md)
 - [The Varnish rules refuse a Bearer token](cache-drops-bearer-tokens.md)

@@ -89,7 +89,7 @@ func (b *bottleneck) step(now mono.Time, c conditions) {
 // judge takes the next train that stands for some slots.
 func (b *bottleneck) judge(now mono.Time, p probe, scatter time.Duration) {
 	lately, span := b.lately(b.read)
-	excess, timed := b.links.excess(&lately), p.wait >= 0
+	excess, timed := b.links.excess(&lately, b.viewers), p.wait >= 0
 	if !timed && len(b.busy) > 0 {
 		p.wait = b.busy[len(b.busy)-1].wait
 	}
@@ -137,7 +137,7 @@ func (b *bottleneck) judge(now mono.Time, p probe, scatter time.Duration) {
 // measure takes a time for which the link has been busy, and reports whether that showed its rate. A rate that lowers anybody takes longer.
 func (b *bottleneck) measure(now mono.Time, m measurement) bool {
 	c := b.sum(m.first.slot(), m.last.slot())
-	excess := b.links.excess(&c)
+	excess := b.links.excess(&c, b.viewers)
 	// Receivers that stall make long waits too. But those end all at once, and a longer route makes one that does not change.
 	if changing := b.grew && (m.last.wait-m.first.wait).Abs() > fullQueue/2; m.took() < 2*shortestSpan || !changing && excess == 0 || c.bits == 0 {
 		return false
@@ -196,7 +196,7 @@ func (b *bottleneck) endTrial(now mono.Time) {
 		return
 	}
 	c := b.sum(t.from, b.acked)
-	if ended := c.reports > 0 && c.loss() < (t.loss+b.links.loss)/2; ended || b.links.excess(&c) > 0 && (c.loss() > heavyLoss || t.undone.limited() && b.latest.rate > b.least) {
+	if ended := c.reports > 0 && c.loss() < (t.loss+b.links.loss)/2; ended || b.links.excess(&c, b.viewers) > 0 && (c.loss() > heavyLoss || t.undone.limited() && b.latest.rate > b.least) {
 		b.fill(now, b.latest.rate, firmSpan)
 		b.policedUntil = now.Add(2 * lapse)
 	} else {

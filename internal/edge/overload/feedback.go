@@ -43,6 +43,7 @@ type report struct {
 	wait           time.Duration // of its head, in all queues; negative if that says nothing of the edge's path
 	received, lost float32       // weighted
 	weight         float32
+	beginsRun      bool      // of losses
 	group          *subgroup // of the receiver, or nil
 }
 
@@ -57,9 +58,10 @@ func (r report) tally() tally {
 type Receiver struct {
 	Member *Member // nil if it is never to be in a group
 
-	since, until   mono.Time // its first train; the end of this lossEpoch
-	received, lost float32   // in that
-	weight         float32
+	since, until        mono.Time // its first train; the end of this lossEpoch
+	received, lost      float32   // in that
+	weight              float32
+	lostSome, lostWhole bool // of its last train
 }
 
 // Advance takes the shard's running totals of what it has sent, of the packets that it has heard, and of the bits that small packets were charged on top.
@@ -108,6 +110,8 @@ func (f *Feedback) Charge(now mono.Time, m *Member, bytes int) {
 // Report takes a receiver's word on packets that left together. The wait is how long they were queued, or negative if that is unknown.
 // It reports whether they were in trouble.
 func (f *Feedback) Report(r *Receiver, sentAt mono.Time, received, lost int, wait time.Duration) (troubled bool) {
+	// On a stream of few packets, one burst of loss on a viewer's own link lasts for many trains. It is one piece of evidence all the same.
+	beginsRun := lost > 0 && !r.lostWhole && (received > 0 || !r.lostSome)
 	if sentAt >= r.until {
 		lossy := r.lost > leastLoss*r.received
 		if *r = (Receiver{Member: r.Member, since: cmp.Or(r.since, sentAt), until: sentAt.Add(lossEpoch), weight: 1}); lossy {
@@ -119,9 +123,12 @@ func (f *Feedback) Report(r *Receiver, sentAt mono.Time, received, lost int, wai
 		if group = m.group.Load(); wait >= 0 || lost > 0 {
 			m.note(sentAt, wait >= fullQueue || lost > 0)
 		}
-		m.noteSuffering(startOf(f.slot), received, lost, wait)
+		if beginsRun {
+			m.runsAt = [2]mono.Time{sentAt, m.runsAt[0]}
+		}
+		m.noteSuffering(startOf(f.slot), sentAt, received, lost, wait)
 	}
-	f.reports = append(f.reports, report{sentAt, r.since, wait, r.weight * float32(received), r.weight * float32(lost), r.weight, group})
-	r.received, r.lost = r.received+float32(received), r.lost+float32(lost)
+	f.reports = append(f.reports, report{sentAt, r.since, wait, r.weight * float32(received), r.weight * float32(lost), r.weight, beginsRun, group})
+	r.received, r.lost, r.lostSome, r.lostWhole = r.received+float32(received), r.lost+float32(lost), lost > 0, received == 0
 	return wait >= leastQueue || lost > 0 && r.lost > leastLoss*r.received
 }

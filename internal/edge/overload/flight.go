@@ -23,12 +23,13 @@ const (
 type counts struct {
 	bits            float64
 	reports, struck int     // that have come, and that show a loss
+	runs            int     // of losses, that begin in those
 	received, lost  float64 // weighted
 	squares         float64 // the sum of the packets' squared weights
 }
 
 func (c *counts) add(d *counts) {
-	*c = counts{c.bits + d.bits, c.reports + d.reports, c.struck + d.struck, c.received + d.received, c.lost + d.lost, c.squares + d.squares}
+	*c = counts{c.bits + d.bits, c.reports + d.reports, c.struck + d.struck, c.runs + d.runs, c.received + d.received, c.lost + d.lost, c.squares + d.squares}
 }
 
 func (c *counts) loss() float64 { return c.lost / max(c.received+c.lost, lossyWeight) }
@@ -104,6 +105,9 @@ func (f *flight) reported(r *report) {
 	d.reports, d.received, d.lost = d.reports+1, d.received+float64(r.received), d.lost+float64(r.lost)
 	if d.squares += float64(r.weight * (r.received + r.lost)); r.lost > 0 {
 		d.struck++
+	}
+	if r.beginsRun {
+		d.runs++
 	}
 	if r.wait < 0 {
 		return
@@ -187,21 +191,30 @@ func (f *flight) backlog(p probe, rate float64) time.Duration {
 type ownLinks struct {
 	loss    float64
 	scatter time.Duration
-	shared  float64 // the loss that the edge's other viewers have lately had
+	others  float64 // the loss that the edge's other viewers have lately had
+	shared  float64 // the same, while most viewers are in trouble
 }
 
 // usual returns the loss that says nothing of the bottleneck. These viewers may have been grouped for having worse links than the others.
 func (o *ownLinks) usual() float64 { return max(o.loss, 2*o.shared) }
 
-// excess returns by how much a loss is beyond theirs, or zero if chance explains it.
-func (o *ownLinks) excess(c *counts) float64 {
+// excess returns by how much the loss of so many viewers is beyond theirs, or zero if chance explains it.
+func (o *ownLinks) excess(c *counts, viewers int) float64 {
 	excess := c.loss() - o.usual()
 	// Their links lose packets in bursts, so it is the trains that are struck by chance, and not each packet.
 	chance := max(max(o.loss, fullLoss/6)/max(c.packets(), 1), o.shared*c.loss()/float64(max(c.struck, 1)))
-	if c.struck < leastWitnesses/2 || excess < fullLoss+3*math.Sqrt(chance) {
+	if c.struck < leastWitnesses/2 || o.fewBursts(c, viewers) || excess < fullLoss+3*math.Sqrt(chance) {
 		return 0
 	}
 	return excess
+}
+
+// fewBursts reports whether a loss may be that of a few viewers, each in one burst on its own link.
+// A policer that drops the same viewers' trains every time makes few runs too. But far more of its viewers are in one at once than the others' loss explains.
+func (o *ownLinks) fewBursts(c *counts, viewers int) bool {
+	const deviations = 8 // so many, because a count this small is far from normal, and every group is tried all the time
+	losing, usual := c.loss()*float64(viewers), o.others*float64(viewers)
+	return c.runs < leastWitnesses/2 && losing < usual+deviations*math.Sqrt(usual)
 }
 
 // learn takes a stretch of sending that met no queue. Unless that was calm, some of its loss may be the bottleneck's.

@@ -78,8 +78,8 @@ func (gs *groups) step(now mono.Time, s *Sample, p *path, starved bool) {
 				s.Viewers[i].Member.join(nil)
 			}
 		} else {
-			if g.links.shared = 0; mostTroubled { // otherwise those who lose packets may be behind the same bottleneck, in another group
-				g.links.shared = g.othersLoss(&p.history)
+			if g.links.others, g.links.shared = g.othersLoss(&p.history), 0; mostTroubled { // otherwise those who lose packets may be behind the same bottleneck, in another group
+				g.links.shared = g.links.others
 			}
 			gs.control(now, g, s.Viewers, &p.history, starved || mostTroubled && edge.troubled&0b1111 != 0 && !g.limited())
 		}

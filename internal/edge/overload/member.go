@@ -50,6 +50,7 @@ type Member struct {
 	booked, used int32 // bytes, of its next turn and in its last
 	turnAt       mono.Time
 	lastWait     time.Duration
+	runsAt       [2]mono.Time // when its last two runs of losses began, the latest first
 }
 
 // Lowered returns how many layers the viewer must go without for the sake of its group.
@@ -102,8 +103,9 @@ func (m *Member) EndTick(now mono.Time, more bool) mono.Time {
 }
 
 // noteSuffering takes a report. A viewer that has stalled shows long waits too, but each is shorter than the last.
-func (m *Member) noteSuffering(now mono.Time, received, lost int, wait time.Duration) {
-	if wait > m.lastWait && m.lastWait >= Interval/2 || lost > 1 && 2*lost >= received {
+// One burst on its own link can take a whole keyframe, and among thousands it does so for dozens at once. So loss counts from the second run on.
+func (m *Member) noteSuffering(now, sentAt mono.Time, received, lost int, wait time.Duration) {
+	if wait > m.lastWait && m.lastWait >= Interval/2 || lost > 1 && 2*lost >= received && sentAt.Sub(m.runsAt[1]) < group/2 {
 		m.sufferedAt.Store(int64(now))
 	}
 	if wait >= 0 {
