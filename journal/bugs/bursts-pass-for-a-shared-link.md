@@ -36,9 +36,7 @@ These are from a model of the groups alone, with 16 seeds each. It has no pacing
 | Of two packets | 0.6, 0.7 | 0.6, 1.2 |
 | Of four packets, 30 of 500 | 2.1, 4.2 | 2.1, 4.2 |
 
-PROVIDERS
-
-The scenario itself was not run again.
+The same 57 seeds of `providers-are-congested` passed before and after, with no long gap. The scenario itself was not run again.
 
 **Tried and dropped.**
 
