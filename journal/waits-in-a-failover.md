@@ -93,7 +93,7 @@ The busiest relay died at 30 s, and the origin at 34 s. The builds ran alternate
 | The relay and the origin, which the judge took together | 0.50 to 0.54 s | Under 0.32 s | 0.59 to 0.63 s | Up to 0.37 s |
 
 The senders had 13 to 14 requests before, and 9 to 12 after. The witnesses' longest stall at the last two faults fell from 580 to 632 ms to 249 to 326 ms.
-No run passed: 93% were clean with either build, since the third edge had viewers of the first two. One or two of those broke P5 at the pause, in all three runs before and in one after. The other promises were kept.
+No run passed: 93% were clean with either build, probably since the third edge had viewers of the first two, who so froze twice. One or two viewers broke P5 at the pause, in all three runs before and in one after. The other promises were kept. In one run after, one viewer's gap at the kill lasted to the end, which was not traced.
 
 ## Not built
 
@@ -110,6 +110,6 @@ No run passed: 93% were clean with either build, since the third edge had viewer
 ## What stands in the way
 
 - **A request that was spent in the 1.2 s before a death** still costs its viewers up to 1.2 s more. [P3 leaves no other](bugs/failover-waits-behind-a-request.md).
-- **Viewers whose backups have just failed or restarted** wait for their second backup, or ask a door. They are the 99th percentile of the pause above.
+- **The pause's 99th percentile above** has not moved, and was not traced. That edge held migrated sessions, and two of its backups had just restarted. A simulation of those faults with 64 viewers had no gap over 1.1 s.
 - **The origin's death at full size** is now mostly the keyframes that all viewers get at once. In the event's records, the last stream's came 0.3 s after its sender's at the median, and 0.6 s at the 99th percentile, of which this removes 0.1 s.
 - **A relay's death** costs a missed beat and the wait for the node's own, which is up to 125 ms. Only `--both-relays` reaches the floor.
