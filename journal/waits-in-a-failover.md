@@ -29,7 +29,7 @@ The last row made every gap of 2.5 to 3.3 s in the records. The requests were sp
 |---|---|
 | A dead edge's own newcomers, and those with the least stagger | A backup tells the tree when a long term ends, as soon as the owner's connection closes or half of the term has passed in silence. The gate waits for the latest such end |
 | Probably the first viewers of an edge that had just restarted. With one keyframe it knew of no beat, so every rise of a layer asked. The records do not name who asks | A rise there waits until a frequent keyframe is overdue |
-| Probably a shard that looked at the cache just before a keyframe came. Requests left 25 to 35 ms behind periodic keyframes | The edge drops a request that comes within 20 ms after one |
+| Probably a shard that looked at the cache just before a keyframe came. Requests left 25 to 35 ms behind periodic keyframes | The edge drops a request if it has read a keyframe in the same step |
 
 A saved request goes at the latest 2.25 s after it was first wanted, which is what the gate's window could cost it anyway. It does not wait for one failure after another either, so an edge that keeps doubting its owners delays a request by about 0.75 s, or 1.25 s if their connections close.
 Short terms are left as they were. Beats say whether the origins heed this, so under a node of 0.8.0 a backup keeps its wait of 363 ms.
@@ -105,7 +105,8 @@ No run passed: 93% were clean with either build, probably since the third edge h
 | Take an ICMP error for the origin's end | It would gain up to 0.2 s more. It needs a connected socket for each candidate, and the simulation has no ICMP |
 | Let senders move after 0.2 s of any silence | A host that stalls an origin for that long would cost the audience a keyframe |
 
-**A wrong guess.** The gate at first counted a request as wanted since the publication began, because an origin always wants the layers that a sender lacks. The bound of 2.25 s then let every request through.
+**Wrong guesses.** The gate at first counted a request as wanted since the publication began, because an origin always wants the layers that a sender lacks. The bound of 2.25 s then let every request through.
+The edge at first dropped every request within 20 ms after a keyframe, also in the runs on real processes. Two tests of permits, which ask once just after one, then got no other.
 
 ## What stands in the way
 

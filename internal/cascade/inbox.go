@@ -38,15 +38,19 @@ func (b *inbox) requestKeyframe(request keyframeRequest) {
 	}
 }
 
-func (b *inbox) deliver(now mono.Time, edge *tree.Edge) {
+func (b *inbox) runCalls(now mono.Time) {
 	for _, call := range b.calls.Take() {
 		call(now)
 	}
+}
+
+// deliverRequests follows a step's reading, and dates all requests by its start. A shard may have asked just before a keyframe that was read meanwhile.
+func (b *inbox) deliverRequests(began mono.Time, edge *tree.Edge) {
 	b.mu.Lock()
 	keyframeRequests := b.keyframeRequests
 	b.keyframeRequests = nil
 	b.mu.Unlock()
 	for _, request := range keyframeRequests {
-		edge.RequestKeyframe(now, request.stream, request.layer)
+		edge.RequestKeyframe(began, request.stream, request.layer)
 	}
 }

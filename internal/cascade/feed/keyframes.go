@@ -18,10 +18,6 @@ const (
 	renewedRequestLife = 500 * time.Millisecond
 )
 
-// crossedWithin is how long a viewer's request may take from its shard to the tree. One that has crossed its keyframe on that way would
-// draw a second for the whole audience, and leave no request for the next failure.
-const crossedWithin = 20 * time.Millisecond
-
 // keyframeRequests merges all requests for a publication's keyframes into one for each layer.
 type keyframeRequests struct {
 	received uint64 // from children
@@ -39,10 +35,11 @@ func (f *Feed) KeyframeRequest(now mono.Time, layer media.TrackID) (request wire
 	return wire.KeyframeRequest{Publication: f.ID, Layer: layer, From: r.from}, r.keyEnd <= r.from && now < r.until
 }
 
-// RequestKeyframe asks for a new keyframe of a layer, on behalf of an edge's viewers.
-func (s *Set) RequestKeyframe(now mono.Time, id media.StreamID, layer media.TrackID) {
-	if f := s.Of(s.Catalog.Find(id)); f != nil && layer < media.VideoTracks && now.Sub(f.keyframes.layers[layer].keyAt) >= crossedWithin {
-		s.mergeRequest(now, f, layer, f.next, ViewerRequestLife)
+// RequestKeyframe asks for a new keyframe of a layer, on behalf of an edge's viewers, unless one has come since they asked.
+// That request would draw a second for the whole audience, and leave none for the next failure.
+func (s *Set) RequestKeyframe(askedAt mono.Time, id media.StreamID, layer media.TrackID) {
+	if f := s.Of(s.Catalog.Find(id)); f != nil && layer < media.VideoTracks && f.keyframes.layers[layer].keyAt <= askedAt {
+		s.mergeRequest(askedAt, f, layer, f.next, ViewerRequestLife)
 	}
 }
 

@@ -289,9 +289,9 @@ func (e *Edge) leadsToViewers(mono.Time, int) bool { return !e.load.Closed }
 func (e *Edge) SetLoad(load signal.Load) { e.load = load }
 
 // RequestKeyframe asks for a new keyframe of a layer, on behalf of the edge's viewers.
-func (e *Edge) RequestKeyframe(now mono.Time, stream media.StreamID, layer media.TrackID) {
+func (e *Edge) RequestKeyframe(askedAt mono.Time, stream media.StreamID, layer media.TrackID) {
 	e.port.Counters.KeyframeRequests++
-	e.feeds.RequestKeyframe(now, stream, layer)
+	e.feeds.RequestKeyframe(askedAt, stream, layer)
 }
 
 // AwaitTerm has the origins save their keyframe requests for the viewers of another edge, whose term ends at the given time.

@@ -29,7 +29,7 @@ func TestARequestThatHasCrossedItsKeyframeIsDropped(t *testing.T) {
 		for last := key(); key() == last; {
 			w.run(time.Millisecond)
 		}
-		edge.do(func() { edge.asEdge().RequestKeyframe(w.now, s.stream, 0) })
+		edge.do(func() { edge.asEdge().RequestKeyframe(w.now.Add(-2*time.Millisecond), s.stream, 0) })
 		w.run(50 * time.Millisecond)
 		w.require(s.session.publication.Wanted(w.now) == 0, "another keyframe is wanted")
 	})
