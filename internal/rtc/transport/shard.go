@@ -58,6 +58,7 @@ type shard struct {
 	pressure  pressure.Level // as of its last pass
 	wokeAt    mono.Time
 
+	readAt       mono.Time // when it reads again at the earliest
 	readBy       mono.Time // when it means to read again at the latest
 	staleUntil   mono.Time // zero unless it is reading what came during a pause
 	promptedTill mono.Time // see mayPrompt
@@ -87,10 +88,7 @@ func (s *shard) run() {
 		s.meter.began.Store(int64(start))
 		s.openMail(start)
 		s.notePause(start)
-		unread := s.read()
-		if !unread {
-			s.staleUntil = 0
-		}
+		unread := start >= s.readAt && s.read()
 		if chore := s.endpoint.chore.Load(); chore != nil && s.crowded() {
 			(*chore)()
 		}
@@ -134,9 +132,11 @@ func (s *shard) renewSlice() {
 
 func (s *shard) crowded() bool { return s.timers.len() > crowd }
 
+func (s *shard) napsLong() bool { return s.timers.len() > largeCrowd && !s.throttle.limited() }
+
 func (s *shard) rest(idle time.Duration) {
 	switch {
-	case s.timers.len() > largeCrowd && !s.throttle.limited():
+	case s.napsLong():
 		s.socket.Nap(longNap)
 	case s.crowded():
 		s.socket.Nap(nap)
@@ -152,6 +152,9 @@ func (s *shard) read() bool {
 		if len(s.spool) > 0 {
 			s.spool.drain(udp.ReadBatch, func(from udp.Path, datagram []byte) { s.receive(now, path{Path: from}, datagram) })
 		} else if s.readBatch(now) < udp.ReadBatch {
+			if s.staleUntil = 0; s.napsLong() { // or a shard with no rest would read the most often, and in the smallest batches
+				s.readAt = now.Add(longNap)
+			}
 			return false
 		}
 	}
