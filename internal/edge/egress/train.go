@@ -13,8 +13,8 @@ const (
 	// Thin layers have frames of every size, and on that share would take more sends than thick ones.
 	freePaddingPercent  = 50
 	mostSaved, mostOwed = 64_000, 8000
-	// trainPackets of the largest size fill one segmented send.
-	trainPackets = 54
+	// TrainPackets of the largest size fill one segmented send.
+	TrainPackets = 54
 	// A session with the usual share pads by leastPrice bytes to save a send, and any by a share of its savings more.
 	leastPrice, savingsShare = maxPadding, 16
 )
@@ -105,12 +105,12 @@ func cutLastTrain(cuts []cutting, endsInCopy bool, price int32) int32 {
 	}
 	best, from, size := int32(math.MaxInt32), end, segment
 	for first := end; segment <= reach; first-- {
-		cost := cuts[first].costBefore + padded*segment + price*int32(uint32(padded)/trainPackets)
+		cost := cuts[first].costBefore + padded*segment + price*int32(uint32(padded)/TrainPackets)
 		if cost < best {
 			best, from, size = cost, first, segment
 		}
 		// A longer train saves at most one send over a cut at first.
-		if first == 0 || end-first == trainPackets || cost-price >= best {
+		if first == 0 || end-first == TrainPackets || cost-price >= best {
 			break
 		}
 		before := &cuts[first-1]

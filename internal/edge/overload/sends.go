@@ -11,8 +11,10 @@ const (
 	// Delay grows with the tick and cost with viewers per tick, so the best tick grows as the root of a shard's viewers.
 	tickScale = 2200 * time.Microsecond
 	// A nearly idle shard has time to spare, and serves one viewer in every tickPerViewer.
-	tickPerViewer           = 200 * time.Microsecond
-	shortestTick, usualTick = 4 * time.Millisecond, 50 * time.Millisecond
+	tickPerViewer = 200 * time.Microsecond
+	shortestTick  = 4 * time.Millisecond
+	// UsualTick is the longest while the processor has time to spare.
+	UsualTick = 50 * time.Millisecond
 	// LongestTick is reached when the processor is short, before anyone loses a layer. It lengthens between these loads.
 	// Any longer, and a 6 Mbit/s viewer's media would outgrow one send, so that it took more sends and not fewer.
 	LongestTick            = 66 * time.Millisecond
@@ -24,7 +26,7 @@ const (
 	thriftFrom, thriftTo = 0.2, 0.4
 	mostPadding          = 8 // percent
 	// With fewer viewers, a shard's time goes on short ticks, which hold too few frames for padding to join.
-	thriftViewers = int(usualTick / tickPerViewer / 2)
+	thriftViewers = int(UsualTick / tickPerViewer / 2)
 )
 
 // thriftFor returns how far a shard should go to save sends before it is short of time, from 0 to 1.
@@ -37,7 +39,7 @@ func thriftFor(viewers int, busy float64) float64 {
 
 // tickFor returns how often to serve each of a shard's viewers, who take so large a share of the processor.
 func tickFor(viewers int, busy, thrift float64) time.Duration {
-	thrifty := max(min(tickPerViewer*time.Duration(viewers), usualTick), shortestTick)
+	thrifty := max(min(tickPerViewer*time.Duration(viewers), UsualTick), shortestTick)
 	tick := max(min(tickScale*time.Duration(math.Sqrt(float64(viewers))), thrifty), shortestTick)
 	tick += time.Duration(thrift * float64(thrifty-tick))
 	return tick + time.Duration(progress(busy, stretchFrom, stretchTo)*float64(LongestTick-tick))

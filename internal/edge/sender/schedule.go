@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"spillway.example/spillway/internal/base/mono"
+	"spillway.example/spillway/internal/edge/egress"
+	"spillway.example/spillway/internal/edge/overload"
 	"spillway.example/spillway/internal/rtc/transport"
 )
 
@@ -16,8 +18,20 @@ const (
 	readyingTicks, readyingShare = 1.7, 0.4
 )
 
+// tickPackets leave room in one send for a tick that comes late, or whose frames are larger than most.
+const tickPackets = egress.TrainPackets * 5 / 6
+
+// ownTick shortens a busy edge's tick for a viewer whose media would outgrow one send in it. That would add delay, and save no send.
+func (tx *Sender) ownTick(tick time.Duration) time.Duration {
+	if packets := tx.demand.sending.Load().Packets; packets*tick.Seconds() > tickPackets {
+		return min(tick, max(time.Duration(tickPackets/packets*float64(time.Second)), overload.UsualTick))
+	}
+	return tick
+}
+
 // nextTick returns how soon to serve the viewer again, and who goes first if the shard is behind by then.
-func (tx *Sender) nextTick(now mono.Time, tick time.Duration) (time.Duration, transport.Urgency) {
+func (tx *Sender) nextTick(now mono.Time, edgesTick time.Duration) (time.Duration, transport.Urgency) {
+	tick := tx.ownTick(edgesTick)
 	interval := tx.link.Interval(tick)
 	paced := interval < tick // the pacer has held something back
 	switch {
@@ -25,8 +39,8 @@ func (tx *Sender) nextTick(now mono.Time, tick time.Duration) (time.Duration, tr
 		return interval, transport.Routine
 	case tx.link.Narrow():
 		return interval, transport.Prompt
-	case !paced && tx.awaitsLargeKeyframe(now, tick):
-		return time.Duration(readyingShare * float64(tick)), transport.Routine
+	case !paced && tx.awaitsLargeKeyframe(now, edgesTick):
+		return time.Duration(readyingShare * float64(edgesTick)), transport.Routine
 	case !paced:
 		return interval, transport.Routine
 	case tx.shared.behind() && (tx.demand.lowered() == 0 || tx.shared.Decided().Recovering): // the thickest streams are the first to outgrow late ticks

@@ -53,3 +53,21 @@ func TestABusyEdgeHasLittleWaitingWhenALargeKeyframeComes(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyEdgeDoesNotLetAViewersMediaOutgrowOneSend(t *testing.T) {
+	t.Parallel()
+	for rate, want := range map[int][2]time.Duration{2e6: {66 * ms, 66 * ms}, 7e6: {52 * ms, 60 * ms}, 12e6: {50 * ms, 51 * ms}} {
+		var gaps []time.Duration
+		var sent mono.Time
+		s := sitting{cameras: []camera{{fps: 60, rates: []int{rate}}}, link: link.Settings{Delay: 20 * ms}, tick: overload.LongestTick, browser: true, length: 15 * time.Second}
+		s.play(1, func(r *theatre) {
+			if gap := r.v.progress.sent.Sub(sent); gap > 0 && r.now.Sub(mono.Start) > 10*time.Second {
+				gaps = append(gaps, gap)
+			}
+			sent = r.v.progress.sent
+		})
+		if slices.Sort(gaps); gaps[len(gaps)/2] < want[0] || gaps[len(gaps)/2] > want[1] {
+			t.Errorf("at %d bit/s it is served every %v", rate, gaps[len(gaps)/2])
+		}
+	}
+}
