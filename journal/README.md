@@ -145,6 +145,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Timing what had never been tuned](untuned-paths.md)
 - [What is left to save on an edge](edge-cost.md)
 - [Where an edge's time goes](where-an-edges-time-goes.md)
+- [The headline's late frames come with the takeover](late-frames-of-the-headline.md)
 - [A busy edge serves its viewers more often just before a keyframe](before-a-keyframe.md)
 - [A busy edge collects its heap a third as often](rare-collections.md)
 - [An edge uses its frames' memory again](reused-frames.md)
