@@ -149,6 +149,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A busy edge serves its viewers more often just before a keyframe](before-a-keyframe.md)
 - [A busy edge collects its heap a third as often](rare-collections.md)
 - [An edge uses its frames' memory again](reused-frames.md)
+- [A viewer's memory, and an edge's garbage](a-viewers-memory.md)
 
 ## Access and operating
 
