@@ -1,10 +1,8 @@
 package intake
 
 import (
-	"io"
 	"net"
 	"sync/atomic"
-	"time"
 
 	"spillway.example/spillway/internal/base/stack"
 )
@@ -26,8 +24,7 @@ type chargingListener struct {
 	exchanged   func(bytes int)
 	ended       func()
 	standstills *standstills
-	parking     *parking
-	stop        func() // the parking, and the watch for standstills
+	stop        func() // the watch for those
 }
 
 func (l chargingListener) Close() error {
@@ -40,7 +37,7 @@ func (l chargingListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &conn{Conn: accepted, account: l.memory.open(func() { go accepted.Close() }), exchanged: l.exchanged, ended: l.ended, standstills: l.standstills, parking: l.parking}
+	c := &conn{Conn: accepted, account: l.memory.open(func() { go accepted.Close() }), exchanged: l.exchanged, ended: l.ended, standstills: l.standstills}
 	c.exchanged(openingSize)
 	c.account.charge(connectionSize)
 	return c, nil
@@ -58,12 +55,6 @@ type conn struct {
 	wrote       atomic.Bool
 	closed      atomic.Bool
 	footprint
-
-	parking   *parking
-	lull      atomic.Int32
-	emptyRoom int     // of its first read, which is the size of net/http's buffer
-	first     [1]byte // of the request that has ended its parking
-	hasFirst  bool
 }
 
 // grow charges for a footprint that has grown.
@@ -79,22 +70,8 @@ func (c *conn) RemoteAddr() net.Addr {
 	return c.Conn.RemoteAddr()
 }
 
-func (c *conn) SetReadDeadline(t time.Time) error {
-	if !c.lull.CompareAndSwap(answered, awaiting) {
-		c.lull.CompareAndSwap(awaiting, active)
-	}
-	return c.Conn.SetReadDeadline(t)
-}
-
-func (c *conn) Read(p []byte) (n int, err error) {
-	switch {
-	case c.leaves(len(p)):
-		return 0, io.EOF
-	case c.hasFirst && len(p) > 0:
-		p[0], n, c.hasFirst = c.first[0], 1, false
-	default:
-		n, err = c.Conn.Read(p)
-	}
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
 	c.exchanged(n)
 	c.grow(c.noteRead(len(p)))
 	switch {
@@ -126,10 +103,6 @@ func (c *conn) CloseWrite() error {
 }
 
 func (c *conn) Close() error {
-	if c.lull.CompareAndSwap(leaving, active) {
-		c.parking.park(c)
-		return nil
-	}
 	if !c.closed.Swap(true) {
 		c.exchanged(closingSize)
 		c.ended()

@@ -44,9 +44,6 @@ func Guard(server *http.Server, listener net.Listener, pace Pace) net.Listener {
 		return context.WithValue(ctx, connKey{}, accepted)
 	}
 	server.ConnState = func(accepted net.Conn, state http.ConnState) {
-		if plain, ok := accepted.(*conn); ok && state == http.StateIdle && plain.served.Load() <= fewRequests {
-			plain.lull.Store(answered)
-		}
 		// HTTP/2 reports a connection as active and then idle as soon as it has its preface.
 		if secure, ok := accepted.(*tls.Conn); ok && state == http.StateIdle && secure.ConnectionState().NegotiatedProtocol == "h2" {
 			c := secure.NetConn().(*conn)
@@ -72,7 +69,7 @@ func Guard(server *http.Server, listener net.Listener, pace Pace) net.Listener {
 	if pace.Secure {
 		go watch.watch(open.Done())
 	}
-	return chargingListener{listener, newLedger(connectionMemory + pace.Regulars*regularSize), pace.Exchanged, pace.Closed, watch, newParking(open, stop, server, listener.Addr()), stop}
+	return chargingListener{listener, newLedger(connectionMemory + pace.Regulars*regularSize), pace.Exchanged, pace.Closed, watch, stop}
 }
 
 // connKey finds a request's *conn in its context.
