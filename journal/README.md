@@ -77,6 +77,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [A keyframe that comes just after an edge has failed](keyframe-at-a-failure.md)
 - [The second backup takes over without the first](second-backup.md)
 - [Over how many edges an edge spreads its backups](spread-of-backups.md)
+- [What an edge of a large fleet costs before it has viewers](an-idle-edge.md)
 - [The term follows the risk](term-follows-the-risk.md)
 - [The waits in a failover](waits-in-a-failover.md)
 
