@@ -39,7 +39,7 @@ func (n *Node) listen() (err error) {
 
 // listenTCP fills in the address's port, if it was left to the kernel.
 func (n *Node) listenTCP(address *netip.AddrPort) (net.Listener, error) {
-	listener, err := n.machine.Host.ListenForRequests(*address)
+	listener, err := n.machine.Host.Listen(*address)
 	if err != nil {
 		return nil, err
 	}

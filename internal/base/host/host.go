@@ -60,15 +60,6 @@ func (h Host) Listen(addr netip.AddrPort) (net.Listener, error) {
 	return net.Listen("tcp", addr.String())
 }
 
-// ListenForRequests is Listen for connections that are mostly idle, and whose messages are small. They are no *net.TCPConn.
-func (h Host) ListenForRequests(addr netip.AddrPort) (net.Listener, error) {
-	listener, err := h.Listen(addr)
-	if plain, ok := listener.(*net.TCPListener); ok {
-		return withRawAccepts(plain)
-	}
-	return listener, err
-}
-
 // Dial opens a TCP connection to HOST:PORT.
 func (h Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return h.dial(ctx, new(net.Dialer), address)
@@ -83,9 +74,5 @@ func (h Host) dial(ctx context.Context, dialer *net.Dialer, address string) (net
 	if h.Simulated != nil {
 		return h.Simulated.Dial(ctx, address)
 	}
-	conn, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
-	}
-	return withRawCalls(conn.(*net.TCPConn)), nil
+	return dialer.DialContext(ctx, "tcp", address)
 }

@@ -23,7 +23,7 @@ func TestBothEndsOfASmallConnectionSendSmallSegments(t *testing.T) {
 	check(err)
 	defer called.Close()
 	for _, conn := range []net.Conn{caller, called} {
-		socket, err := conn.(syscall.Conn).SyscallConn()
+		socket, err := conn.(*net.TCPConn).SyscallConn()
 		check(err)
 		check(socket.Control(func(fd uintptr) {
 			if size, err := syscall.GetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG); err != nil || size > smallSegment {
