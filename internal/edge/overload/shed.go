@@ -14,12 +14,12 @@ func (c *Controller) shed(now mono.Time, s *Sample, lowest load, t *totals) int 
 	for r := range lowest {
 		excess = max(excess, lowest[r]/t.prices.shed()[r])
 	}
-	late := now.Sub(c.behindAt) < group/2
+	late, haste := now.Sub(c.behindAt) < group/2, 4.0
 	if now.Sub(c.relievedAt) < group { // the prices and the lateness from before then say nothing of those who are left
-		late = c.behindAt == now
+		late, haste = c.behindAt == now, 2 // and the backlog that they are left with takes up to a second to clear
 	}
 	if excess > 1 && late {
-		c.unfit += time.Duration(float64(min(s.Span, Interval)) * min(max(excess*excess*excess, 1), 4))
+		c.unfit += time.Duration(float64(min(s.Span, Interval)) * min(max(excess*excess*excess, 1), haste))
 	} else {
 		c.unfit = max(c.unfit-s.Span, 0)
 	}

@@ -61,3 +61,19 @@ func TestNoMoreAreShedForLatenessThatASheddingHasEnded(t *testing.T) {
 		}
 	}
 }
+
+func TestNoMoreAreShedWhileTheRestWorkOffTheirBacklog(t *testing.T) {
+	var c Controller
+	p, s := prices{seat: load{processor: 0.5}}, &Sample{Span: Interval, Viewers: make([]Viewer, 8)}
+	start := mono.Start.Add(time.Hour)
+	for now := start; now < start.Add(2*group); now = now.Add(Interval) {
+		if len(s.Viewers) == 8 || now.Sub(c.relievedAt) < group*2/5 {
+			c.behindAt = now
+		}
+		total := p.total(now, now, s.Viewers)
+		s.Viewers = s.Viewers[:len(s.Viewers)-c.shed(now, s, total.lowest, &total)]
+	}
+	if len(s.Viewers) != 4 {
+		t.Errorf("%d of 8 viewers are left", len(s.Viewers))
+	}
+}
