@@ -138,6 +138,7 @@ A file describes the code as it was at the time, so a later decision may have re
 - [Sending through a packet ring](packet-ring.md)
 - [A zero-copy send ring](zero-copy-ring.md)
 - [What a join costs](join-cost.md)
+- [A join in a large fleet](a-join-in-a-large-fleet.md)
 - [Saving sends only when the processor is short](short-tick-and-padding.md)
 - [A half-empty edge pads by degrees](padding-by-degrees.md)
 - [Relays and origins on many cores](relays-on-many-cores.md)
