@@ -99,3 +99,25 @@ What could still move it, none of it built:
 - **No collections** on a full core, which needs a third of today's garbage or a larger heap.
 
 Memory was not worked on, and stays at 87 kB a viewer. SRS was not run again, since we had no build of it on the guests that are quiet enough.
+
+## After the bug round
+
+`spillway-lab run tidewater --viewers N` alternated with 46529776 on quiet machines of 32 Zen 3 cores, whose hosts kept the cores waiting for under 0.5 s a run. Each row had a machine of its own.
+An entry is the clean share in %, the p99s of the delay and of the surge's first frame in ms, and the viewers for each edge core used. A dash is a first frame within its limit, whose value was not kept. Bold runs passed, and no promise broke.
+
+| Viewers a core; seeds | 46529776 | Ours |
+|---|---|---|
+| 800, 900 and 1,000; 901 to 903; ours is 14ed9b3f, before the work on speed | **100, 79, -; 1,330**. 100, 161, -; 1,355. 80.5, 295, -; 1,307 | 100, 77, 595; 1,426. 100, 101, -; 1,419. 99.98, 159, 669; 1,716 |
+| 950; 911 to 913; fb69810e | 81.7, 255, 477; 1,333. 100, 127, 479; 1,391. **100, 94, 410; 1,506** | 99.94, 153, 500; 1,296. 100, 187, 519; 1,341. 100, 106, 490; 1,447 |
+
+Three more pairs at 850 met a host that kept the cores waiting for 385 to 845 s a run, and say nothing of capacity. All six failed or were void. 46529776 was 6, 14 and 46% clean, and ours 0.4, 31 and 60%.
+Five broke P4, one of each build P6, and one of 46529776 P5. **So no size has been shown to hold for our build,** and it was not run at 800.
+
+**The target of 1,050 is missed.** At 950, ours is no better than 46529776, and a viewer took 3 to 4% more time in each pair. The 2% or so that [this round's changes](late-frames-of-the-headline.md) gain within a run do not show between runs.
+fb69810e still had the parking of idle connections and the raw TCP calls, which were taken out later. The whole scenario was not run on Zen 5. One steady edge there held 1,650 viewers at 76% of its core, with a p99 of 78 ms, in one run without backups.
+
+What stands in the way:
+
+- **The mean cost.** At 950, a survivor's viewer takes 690 to 770 µs at the peak. So 1,313 viewers would need 91 to 101% of a core, and the delay holds only to about 80%.
+- **The takeover.** About three quarters of the late frames lie in the six seconds after it, when the other threads take 11 to 14 points more. Under the long term, 5.5 to 6.2% of the dead edge's viewers still make a request, against under 1% in 46529776.
+- **The kernel.** On a guest of family 25, model 17, its sends were 44 to 47% of an edge, and zeroing their pages alone was 17%. Sealing was 12 to 13%.
