@@ -56,3 +56,8 @@ The table is from `spillway-lab check --phases`. Its columns, and how its limits
 4. 25 labs had their worst lag at 115 s, and six of those voided the run. That is two minutes after their last collection, when Go forces one. The lab now turns that timer off.
 
 The pilot and this run took 2 and 198 core-hours.
+
+## The questions, written before the second run
+
+Half-empty edges now pad, the origin saves its keyframe request for a failed edge, and doors and pacts cost less. Does the event pass with all 400,000? Where does its time go now? Does a fleet of 650 nodes start as fast without compressed gossip?
+The pilot is repeated first, with 2,200 viewers a machine. If its labs keep within their limit, the large run shares 400,000 among all machines that `fit` passes, up to 2,100 each. Otherwise it has 1,860 each again. The other rules are the same.
