@@ -113,6 +113,4 @@ A machine is never through if one stock player stays dark. Here 173 had lost the
 
 From 2 to 6 s an edge took 0.52 cores, and its machine passed 11,900 packets a second. A join cost its edge 2.4 ms and its door 2.2. The first is the fall in the edges' time when the joins stop at 60 s, and the second is the doors' time from 10 to 58 s, less what they take with no offers.
 
-## A fourth question, written before its run
-
-Bursts of loss no longer make false bottlenecks, and failovers wait less. Does breadth pass now, and what do an idle edge and a join cost? It runs once, on the build of [the event's second run](the-event-at-400000.md), under the same rules.
+[False bottlenecks](bugs/bursts-pass-for-a-shared-link.md), [a burst behind a keyframe](bugs/burst-behind-a-keyframe.md) and [the waits in a failover](waits-in-a-failover.md) have since been worked on. Breadth has not run with those changes.

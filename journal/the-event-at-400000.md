@@ -50,7 +50,7 @@ The table is from `spillway-lab check --phases`. Its columns, and how its limits
 
 **What we chose by it.**
 
-1. In every failover the machines were a third to a half idle, so the time goes to waiting.
+1. In every failover the machines were a third to a half idle, so the time goes to [waiting](waits-in-a-failover.md).
 2. In the calm they were busy enough to make the slowest one fail. Half of an edge's time was in the kernel's sends, 13% in sealing, 8% in reading feedback, and about 3% in the feed. Every edge was about a third busy, and so ticked often. The lab pays for each of those sends too.
 3. An edge took 0.28 cores in its first two seconds, and a door 0.028 cores with no offers. An offer cost a door 3.3 ms.
 4. 25 labs had their worst lag at 115 s, and six of those voided the run. That is two minutes after their last collection, when Go forces one. The lab now turns that timer off.
@@ -61,3 +61,66 @@ The pilot and this run took 2 and 198 core-hours.
 
 Half-empty edges now pad, the origin saves its keyframe request for a failed edge, and doors and pacts cost less. Does the event pass with all 400,000? Where does its time go now? Does a fleet of 650 nodes start as fast without compressed gossip?
 The pilot is repeated first, with 2,200 viewers a machine. If its labs keep within their limit, the large run shares 400,000 among all machines that `fit` passes, up to 2,100 each. Otherwise it has 1,860 each again. The other rules are the same.
+
+## The second run
+
+The build was da86bdf6. The pilot's labs lagged by 109 to 165 ms, so it was valid. It failed, since a sixth of its audience or more meets each fault: 80% were clean, against 62% before. As in the first pilot, P5 broke about 35 times when an edge was paused whose viewers had mostly migrated once already. That was not traced, and the large run never strikes a machine twice.
+
+Three machines did not get their files, and `fit` left out nine, which lost 6.5, 7.1, 8.2, 10.2, 10.4, 10.7, 19.8, 20.9 and 38.2%. So **all 400,000 viewers** sat on 192 machines, 2,083 each, with 384 edges and 48 relays. The processors were again Zen 4, and the hosts stole 2%.
+
+**The run is void, since 16 labs lagged by 306 to 906 ms, and it failed.** The records also lacked room for 204 viewers. It differs from the first in its hosts and in 12% more viewers a machine, and each ran once.
+
+| | 14ed9b3f | da86bdf6 | Target |
+|---|---|---|---|
+| Viewers; for each machine | 368,280; 1,860 | 400,000; 2,083 | 400,000 |
+| Clean | 99.07% | **97.60%** | 99% |
+| Refused | 264 | 818 | |
+| First frame in the surge, p99 | 391 ms | **2.43 s** | 1 s |
+| Gap when an edge dies, p99 | 3.21 s | 1.50 s | 1.4 s, which is 0.4 s after the term; the scenario allows 2.5 |
+| A dead edge's viewers who made a request | 31% | 2.9% | |
+| Gap when the origin dies, p99 | 1.04 s | 0.52 s | 0.7 s |
+| Keyframe requests at the senders | 41 | 24 | 60 |
+| Viewers who left a healthy edge | 0.02% | 0.02% | 0.1% |
+| Violations of P1 to P3; P4; P5; P6; P7 | 0; 1,332; 1; 1; 96 | 0; **7,265**; 0; 1; 326 | None |
+| Edges' cores from 72 to 76 s; the limit | 404; 182 | 393; 197 | |
+| That over the limit | 2.2 | **2.0** | 1.5 |
+| Bytes on the wire for each verified byte | 1.107 | 1.128 | |
+| A door's time for an offer; with no offers | 3.3 ms; 0.028 cores | 1.9 ms; 0.026 cores | |
+| An edge's time for a join, from the fall when joins stop | 3.1 ms | 2.5 ms | 2 ms with the door's |
+| Edges' growth for a viewer | 98 kB | 93 kB | 64 kB |
+| Labs whose worst lag was at 115 s | 25 | 0 | |
+| From the start of 630 to 650 nodes until all know each other | 3.5 s | 4.3 s | |
+
+| Phase | Viewers who waited | Their wait: median; p99 | Its limit | Machines through: half; 90%; last | Computing | Sending | The lab's viewers | Others | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 85% join in 60 s | 339,689 | 239; 335 ms | 160 ms | 60.23; 60.28; 123.24 s | 8% | 10% | 19% | 4% | 2% | 58% |
+| 15% join in 10 s | 59,860 | 0.25; 2.46 s | 160 ms | 10.24; 10.30 s; never | 11% | 15% | 33% | 5% | 1% | 35% |
+| Two edges are killed | 1,795 | 1.25; 1.34 s | 0.1 s | 1.37; 1.46; 1.46 s | 9% | 9% | 25% | 5% | 1% | 51% |
+| Two edges restart | 1,886 | 1.25; 1.46 s | 0.1 s | 1.40; 1.51; 1.51 s | 12% | 12% | 21% | 6% | 2% | 46% |
+| 8 s of loss and keyframe requests | 54,505 | 0.37; 1.49 s | 40 ms | 8.12; 8.29; 9.65 s | 12% | 17% | 38% | 4% | 2% | 27% |
+| 6 s of loss into all edges | 15,646 | 0.36; 1.38 s | 2 ms | 4.93; 6.16; 7.68 s | 11% | 14% | 35% | 4% | 2% | 34% |
+| An edge is paused | 1,040 | 1.23; 1.38 s | 0.1 s | 1.37; 1.37; 1.37 s | 7% | 8% | 22% | 3% | 1% | 59% |
+| Eight edges fall silent | 8,285 | 1.25; 1.55 s | 0.1 s | 1.41; 1.62; 1.62 s | 10% | 11% | 28% | 5% | 1% | 46% |
+| A relay dies | 2,383 | 0.34; 1.38 s | 20 ms | 0.74; 1.42; 2.36 s | 12% | 15% | 37% | 4% | 2% | 31% |
+| The active origin dies | 178,978 | 347; 543 ms | 0.1 s | 0.73; 1.27; 3.34 s | 11% | 13% | 31% | 4% | 2% | 39% |
+
+| Phase | Why the last machine was last |
+|---|---|
+| The first joins, and the relay | A slower machine. Its host stole only 2%, but it used 6.7 cores where the median used 5.2. Its edges waited 1.6 s for a core for each second that they ran, and refused 451 viewers |
+| The surge | A fault. One viewer never got a picture, on a machine whose edge restarted |
+| Both kinds of loss | Its host stole 24%, and up to 4.6 of its 8 cores |
+| The edges' and the origin's deaths | They were 33 to 59% idle. The long tail is 0.2 s at most for an edge's death. The origin's 2 s were not traced |
+
+## What stands in the way
+
+**The tail is ten machines.** They had 89% of the viewers who were refused, froze within one session, or were kept below their layer. Each used 6.0 to 6.7 of its 8 cores in the calm, against a median of 5.2. Hosts stole 0.7 to 1.3 cores from four of them throughout, and the others were mostly just slower.
+The scenario confines a viewer to its own machine, so a slow one cannot pass any on. Its edges [say `full` although others have their cores](bugs/full-while-others-have-the-core.md), which is what broke P4 in the examples that the report gives. Those 818 refusals also set the surge's p99.
+
+**The lab takes more than the product.** Its viewers used 545 cores, and the edges 393. A valid run of 400,000 on these machines needs about a quarter more of them, and their network joins only 256 well. Sizing each machine's share with `--measure-speed` would help the slow ones, and was not tried.
+
+**A failover now waits for little but its term,** which is 1 s on a busy edge so that [a late call freezes nobody](term-follows-the-risk.md). The median is 0.25 s beyond it, and the p99 0.5 s.
+
+**An edge is at twice its floor.** Padding was to take a third off a half-empty edge, as it did on one core. Here a viewer's second fell only from 1,097 to 983 µs, and part of that is the fuller machines. In the two pilots, which had equal audiences, the edges fell from 7.1 to 6.6 cores.
+Why the gain is smaller was not traced. In the first run the kernel's sends were half of an edge, and 535 µs for a viewer's second by themselves, which is more than the whole floor.
+
+The second pilot and this run took 2 and 289 core-hours. The machines were slower to start, and three that failed to get their files kept the others waiting. That left too little machine time to run `scale/breadth` again.

@@ -114,3 +114,13 @@ The edge at first dropped every request within 20 ms after a keyframe, also in t
 - **The pause's 99th percentile above** has not moved, and was not traced. That edge held migrated sessions, and two of its backups had just restarted. A simulation of those faults with 64 viewers had no gap over 1.1 s.
 - **The origin's death at full size** is now mostly the keyframes that all viewers get at once. In the event's records, the last stream's came 0.3 s after its sender's at the median, and 0.6 s at the 99th percentile, of which this removes 0.1 s.
 - **A relay's death** costs a missed beat and the wait for the node's own, which is up to 125 ms. Only `--both-relays` reaches the floor.
+
+## At full size, and a second reading
+
+In [the event with 400,000 viewers](the-event-at-400000.md#the-second-run), an edge's death cost 1.25 s at the median and 1.50 s at p99, and the origin's 0.52 s at p99.
+
+A model tester who had not written these changes ran nine small fleets with faults, five of them with nodes of 0.8.0, and saw no flawed frame and no request too soon. It found three weaknesses by reading. None was reproduced or mended.
+
+- A door that has just restarted says `unavailable` at once of an origin that it does not know yet. A sender may then leave a healthy origin after 0.2 s of silence, in place of 0.4.
+- A backup of 0.8.0 does not say when a term ends, and a new one now asks without waiting for it. The old one's viewers can then miss that keyframe.
+- With over 16 zones, a spare arbiter that has died seems alive for up to 20 s, and can be put on a new panel until the first call fails.

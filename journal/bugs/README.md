@@ -4,6 +4,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Open
 
+- [Some viewers wait over 5 s when the edge that took them over fails too](second-failover-of-a-full-edge.md)
 - [Fetching one stream's backlog freezes the viewers of others](a-backlog-freezes-watched-streams.md)
 - [The audit's pairs of faults still have findings](audit-of-pairs.md)
 - [With 400,000 viewers, too many leave a healthy edge or freeze](breadth-misses-its-limits.md)
@@ -40,6 +41,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 
 ## Partly fixed
 
+- [`recording.ready` came late after a sender was killed](recording-ready-late-after-a-crash.md)
 - [A zone that is cut off loses its pacts with the others](a-cut-off-zone-loses-its-pacts.md)
 - [A far backup's call was given up too soon, which left its sessions uncovered](a-far-call-is-given-up-too-soon.md)
 - [A line that waits for room costs its viewer every stream at a failover](a-held-line-costs-a-mover-its-stream.md)
@@ -647,7 +649,6 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A stock sender that kept reconnecting kept the others at an origin that nobody heard](reconnecting-sender-keeps-others-unseen.md)
 - [A recorder drops a new stream as the fleet passes 8 streams](recorded-stream-dropped-at-the-ninth.md)
 - [A live copy, a read-only start and a hanging disk](recorder-and-untried-disks.md)
-- [`recording.ready` came late after a sender was killed](recording-ready-late-after-a-crash.md)
 - [A recording stops up to 4 s after its order](recording-stops-late.md)
 - [Recordings that ended together were announced one at a time](recordings-announced-one-at-a-time.md)
 - [A refusal ended more than its own offer](refusal-ends-session.md)
