@@ -169,6 +169,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [A lifecycle rule took the section of a size that a sender had returned to](a-rule-takes-a-returned-sizes-section.md)
 - [A loss that all viewers share lowers hundreds of them for 20 s](a-shared-loss-lowers-groups.md)
 - [An offer that was held up ended its client, or was answered too late](a-slow-offer-ends-the-client.md)
+- [A slow renewal made a sound edge abort a handshake](a-slow-renewal-aborts-a-handshake.md)
 - [A slow retry displaces a newer sender](a-slow-retry-displaces-a-newer-sender.md)
 - [A loss on the uplink moves a stock player to another codec for good](a-stock-player-is-moved-to-another-codec.md)
 - [A test depends on a map's order](a-test-depends-on-a-maps-order.md)

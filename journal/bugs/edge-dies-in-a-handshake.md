@@ -57,7 +57,7 @@ The edge's own alert does rest on a connected client's ignoring plain text (RFC 
 We patched edges to send every connected client that alert. Chromium, Firefox, GStreamer, Pion and libdatachannel all played on, through a kill and a drain. That trial ran on two cores, and GStreamer's audio gap at the kill was 1.4 s.
 
 **A sound edge aborted a handshake too.** In seed 1 of `leases-add-to-late-calls`, a crowd kept every edge's core full. One backup lost its pact after 0.9 s of a hold, and the next took over 0.5 s to confirm the keys.
-The hold ran out, so a stock client was left without video although nothing had failed. At that deadline an edge now finishes the handshake if it has its leases and its feed, and each backup has granted a renewal sent in the hold's second half.
+The hold ran out, so a stock client was left without video although nothing had failed. At that deadline an edge now finishes the handshake if it has its leases and its feed, and [a grant has come](a-slow-renewal-aborts-a-handshake.md) from each backup in the hold's second half.
 The cost is an exception to the invariant: if that edge then fails before the keys have arrived, the viewer gets neither video nor an alert.
 
 **What is left.** The viewer has no video until its page asks again. Our own clients' handshakes are not held, since they ask again. Nor are those of passive viewers, which `a-passive-client-connects-too-soon` in `TestKnownIssues` shows (history-10 of f187c207). Such a client sends the last flight itself, and Pion exports no keys before that has come.

@@ -156,7 +156,7 @@ func (c *Call) Answered(now mono.Time, reply *message.Reply) {
 		p.holdSpent(hold)
 	}
 	if c.pact != nil && c.pact == p.pact {
-		p.renewalAnswered(c, reply)
+		p.renewalAnswered(now, c, reply)
 	}
 	c.settle(now, reply.Verdicts, reply.Holds)
 	for _, r := range reply.Reached { // after the holds, since a near viewer can answer before the reply has left

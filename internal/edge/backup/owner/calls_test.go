@@ -9,6 +9,7 @@ import (
 	"spillway.example/spillway/internal/edge/backup/loop"
 	"spillway.example/spillway/internal/edge/backup/message"
 	"spillway.example/spillway/internal/edge/backup/peer"
+	"spillway.example/spillway/internal/edge/lease"
 )
 
 func TestALateCallWithIntroductionsIsFollowedByABareRenewal(t *testing.T) {
@@ -34,6 +35,26 @@ func TestALateCallWithIntroductionsIsFollowedByABareRenewal(t *testing.T) {
 		}
 		if !slices.Equal(carried, want) {
 			t.Errorf("calls of %v carry %v introductions, and not %v", roundTrip, carried, want)
+		}
+	}
+}
+
+func TestASlowRenewalCountsFromWhenItsGrantCame(t *testing.T) {
+	for answer, want := range map[lease.Answer]bool{lease.Granted: true, lease.Ignored: false} {
+		l := loop.New()
+		var o *Owner
+		peers := peer.NewSet(&l.Clock, "", nil, func(p *peer.Peer) { o.Add(p) })
+		o = New(Config{}, l, peers)
+		p := o.need("backup")
+		p.pact = new(pact)
+		call, cameAt := o.Call(mono.Start, p.Peer, new(message.Request)), mono.Start.Add(400*time.Millisecond)
+		call.Answered(cameAt, &message.Reply{Answer: answer})
+		c := Cover{pacts: [lease.MaxBackups]*pact{p.pact}}
+		if got := c.RenewedSince(cameAt); got != want {
+			t.Errorf("with the answer %v, renewed is %v", answer, got)
+		}
+		if c.RenewedSince(cameAt.Add(time.Millisecond)) {
+			t.Errorf("the answer %v counts for a later time", answer)
 		}
 	}
 }

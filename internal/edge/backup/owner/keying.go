@@ -45,9 +45,10 @@ func (c *Cover) Keying() Keying {
 	return Keyed
 }
 
-// RenewedSince reports whether each of the session's pacts has had a renewal granted that was sent since some time.
+// RenewedSince reports whether each of the session's pacts has received a grant since some time.
+// When its renewal was sent says too little: with one call at a time, that is up to two slow calls ago.
 func (c *Cover) RenewedSince(at mono.Time) bool {
-	return !slices.ContainsFunc(c.pacts[:], func(t *pact) bool { return t != nil && mono.Time(t.grantedAt.Load()) < at })
+	return !slices.ContainsFunc(c.pacts[:], func(t *pact) bool { return t != nil && mono.Time(t.grantCameAt.Load()) < at })
 }
 
 // awaitHandshake opens a pact with a peer that is to stand by for a stock client.

@@ -30,7 +30,7 @@ func TestASessionWaitsUntilItsBackupKnowsThatItHasLeftAPublication(t *testing.T)
 	if !slices.Equal(renewal.Left, []media.PublicationName{7}) || !first.leases.awaitsLeft() {
 		t.Fatalf("the renewal names %v, and the session does not wait for it", renewal.Left)
 	}
-	(&backupPeer{pact: open}).renewalAnswered(&Call{left: len(renewal.Left)}, &message.Reply{Answer: lease.Granted})
+	(&backupPeer{pact: open}).renewalAnswered(0, &Call{left: len(renewal.Left)}, &message.Reply{Answer: lease.Granted})
 	if first.leases.awaitsLeft() || !second.leases.awaitsLeft() {
 		t.Error("only the session that has left another publication should wait")
 	}

@@ -32,6 +32,7 @@ type pact struct {
 	left        left
 	mail        mailbox.Box[ask]
 	grantedAt   atomic.Int64  // when the latest granted renewal was sent
+	grantCameAt atomic.Int64  // and when its reply came
 	hurried     atomic.Bool   // a keyframe waits for the next renewal
 	winnable    atomic.Bool   // the backup reaches enough of the arbiters
 	hopeless    atomic.Bool   // the processes of the backup and of too many arbiters have ended
@@ -223,13 +224,14 @@ func (t *pact) renewal(r lease.Renewal, node string) *message.Renewal {
 }
 
 // renewalAnswered passes the backup's reply on to the open pact's sessions.
-func (p *backupPeer) renewalAnswered(c *Call, reply *message.Reply) {
+func (p *backupPeer) renewalAnswered(now mono.Time, c *Call, reply *message.Reply) {
 	t := p.pact
 	if p.side.Answered(t.id, c.at, reply.Answer); reply.Answer != lease.Granted {
 		p.owner.loop.Kick()
 		return
 	}
 	t.grantedAt.Store(int64(c.at))
+	t.grantCameAt.Store(int64(now))
 	t.left.told.Add(int64(c.left))
 	t.renewed, t.renewedAt, t.ending = true, c.run, t.ending || reply.Contested
 	for _, a := range message.Take(&t.asks, c.leases) {
