@@ -372,6 +372,7 @@ Each file gives a bug's cause, what was tried, and its test. [Known issues](../.
 - [Viewers freeze again after a path has narrowed](freezes-after-a-narrowing.md)
 - [A session's line counted ten times the freezes that its browser had](freezes-are-overcounted.md)
 - [Sessions counted as covered that would not have outlived their edge](full-backup-counts-as-cover.md)
+- [An edge said `full` by a limit that it had probed only under a crowd's requests](full-by-a-limit-probed-in-a-rush.md)
 - [An edge said `full` while it kept part of a learnt path free](full-by-a-cautious-estimate.md)
 - [After 8,192 past streams, new ones never went on air](full-catalog-stopped-new-streams.md)
 - [A door says `full` for an estimate's last seat](full-for-an-estimates-last-seat.md)

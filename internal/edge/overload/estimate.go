@@ -9,6 +9,15 @@ func (p *path) confirmed() bool {
 	return p.enforced() && !p.narrowed() && !p.pacer.unsure && p.present-p.fullAt < slotsIn(group) && p.fullAt-p.waryFrom >= slotsIn(group)
 }
 
+// noteTrial notes whether the limit has been confirmed by the viewers' own traffic. Where a crowd's requests take most of it,
+// they keep the path overflowing, so that a probe finds it full however far the limit understates it.
+func (p *path) noteTrial() {
+	if p.requests.held.exceeds(p.capacity().Times(crushShare)) {
+		p.besiegedAt = p.present
+	}
+	p.triedAlone = p.enforced() && (p.triedAlone || p.confirmed() && p.fullAt > p.besiegedAt)
+}
+
 // narrowed reports whether the path has carried clearly more than its capacity.
 func (p *path) narrowed() bool { return p.doubt.former.Bits > near*p.capacity().Bits }
 
@@ -42,7 +51,7 @@ func (c *Controller) nameEstimates(d *Decision, stated Rate) {
 	}
 	learnt := c.path.capacity()
 	for r, byLearnt := range [...]bool{bits: learnt.Bits < stated.Bits, packets: learnt.Packets < stated.Packets} {
-		if byLearnt && (!c.path.confirmed() || !c.path.usage.usedUp(learnt)) {
+		if byLearnt && (!c.path.confirmed() || !c.path.triedAlone || !c.path.usage.usedUp(learnt)) {
 			d.Newcomers.rename(r, signal.Estimate)
 			d.Movers.rename(r, signal.Estimate)
 		}

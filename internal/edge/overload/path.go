@@ -45,6 +45,8 @@ type path struct {
 	// attested says that many viewers have met the limit. Until it is enforced, a provisional one sets only the pace and the layers.
 	attested, provisional bool
 	lapsed                bool // its last limit is no longer run into, but has yet to be disproved
+	// triedAlone says that its limit has been confirmed at a time when requests did not take most of it.
+	triedAlone bool
 	// These are all viewers' present layers, those that they have been allotted, their highest and their lowest.
 	playing, allotted, wanted, lowest Rate
 
@@ -63,7 +65,8 @@ type path struct {
 	strainedAt        int64 // the same for a wait that is too short to count as a queue
 	lossAt            int64 // the latest that lost more than the viewers' own links explain
 	burstLostAt       int64 // and in which that was much of a burst
-	crushedAt         int64 // the latest in which requests took most of a limit
+	crushedAt         int64 // the latest in which new requests took most of a limit
+	besiegedAt        int64 // the same for all requests, new or lasting
 	grownAt           int64 // when an audience that needs most of a limit became large enough to enforce it
 	enforcedAt        int64
 	fellAt            int64   // the latest cut that was more than a correction
@@ -160,6 +163,7 @@ func (p *path) observe(now mono.Time, s *Sample, starved bool) {
 	if p.enforced() && p.audience >= leastViewers {
 		p.sharedAt = now
 	}
+	p.noteTrial()
 }
 
 // quorum returns how many viewers it takes for a bottleneck that most of them meet to count as the edge's.
