@@ -128,3 +128,7 @@ A `PATCH` took 2 to 24 ms in each of the three, so its medians say little. Nothi
 
 The worst gap is the late `DELETE`, and **it was not closed.** Going by the code, the edge has ended the session, but its backups still have it until their next renewal. So the door takes it for one that is between two edges, and asks all three up to three times.
 No viewer waits for that answer. To be quicker, an edge would have to tell its backups at once of each goodbye, which adds messages just when a crowd leaves.
+
+## What is kept of an offer
+
+`TestAParsedOfferIsSmall` failed about 3 runs in 100, since an offer took 1,984 bytes of the 2,000 that it allows, and the runtime's own memory moves that figure by up to 90. Lines with equal formats now share them, which takes about 450 bytes off an offer for four streams.

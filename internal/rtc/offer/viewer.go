@@ -93,12 +93,17 @@ func ParseViewer(text string) (*Viewer, error) {
 	v := &Viewer{Firefox: strings.HasPrefix(d.origin, "mozilla"), Overlaps: d.session.Has(sdp.Overlap), WantsNames: d.session.Has(sdp.Names)}
 	v.Libdatachannel, v.Skips, v.TakesSome = strings.HasPrefix(d.origin, "rtc "), d.session.Has(sdp.Skips), d.session.Has(sdp.Undecodable)
 	slots := make([]slot, len(d.sections))
+	var line Line
 	for i, s := range d.sections {
 		formats := playable(s.formats)
 		noteSmooth(formats, d.session)
 		slots[i] = slot{heading: s.heading, formats: formats, line: unused}
 		transportCC := settleTransportCC(d.extension(s, sdp.TransportCCURI, "sendonly"), formats)
-		line := newLine(formats)
+		if i > 0 && slices.Equal(formats, slots[i-1].formats) { // as for most of a browser's streams, which then share them
+			slots[i].formats, line = slots[i-1].formats, Line{Formats: line.Formats, Newer: line.Newer, Main10: line.Main10}
+		} else {
+			line = newLine(formats)
+		}
 		line.TransportCC = transportCC
 		switch {
 		case !s.receives || len(formats) == 0:
