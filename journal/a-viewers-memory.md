@@ -1,13 +1,13 @@
 # A viewer's memory, and an edge's garbage
 
-Code: `control/intake/parking.go`, `edge/bwe/ledger.go`, `edge/egress/history.go`, `control/fleet/sockets.go`, `edge/outlier/peers.go` and `edge/cache/lender.go`.
+Code: `edge/bwe/ledger.go`, `edge/egress/history.go`, `control/fleet/sockets.go`, `edge/outlier/peers.go` and `edge/cache/lender.go`.
 
 **Problem.** An edge grew by 87 kB for each viewer, against a target of 64. And [a collection makes a full core's frames late](rare-collections.md).
 In `scale/event` with 396 edges, one edge that we looked at made 10 MB of garbage a second, and collected 46 times in 81 s.
 
 ## Memory
 
-[`a-viewers-memory.sh`](a-viewers-memory.sh) ran on a quiet machine of 32 cores, with the builds alternating. Two edges of 7 cores had 4,500 viewers each, so each session had one backup. Every viewer was clean.
+[`a-viewers-memory.sh`](a-viewers-memory.sh) ran on a quiet machine of 32 cores, with the builds alternating. Two edges of 7 cores had 4,500 viewers each, so each session had one backup. At least 99.99% of the viewers were clean.
 
 | Build | Resident kB a viewer |
 |---|---|
@@ -15,41 +15,47 @@ In `scale/event` with 396 edges, one edge that we looked at made 10 MB of garbag
 | b9e5d17d, before this work | 77, 78, 78 |
 | With smaller ledgers and histories, and parked connections | 63, 62, 63 |
 | 990e8c9c, with the changes to garbage too | 60, in one run |
+| 46529776 again, on another machine | 86, 86, 85 |
+| **5cb9ad77, without parking,** alternating with that | **72, 68, 68** |
+
+**The target of 64 kB is missed.** Only the builds with [parking](#parking) met it, and that was removed. In the last two rows the cores were Zen 3, and the host kept them waiting for 5 s a run at most.
 
 So this round's earlier fixes had added nothing. We did not trace why they took 9 kB off. An edge's stacks peaked at 50 MB in 46529776, and at 23 after them.
 
-**With two backups the target is still missed.** Three edges of 5 cores with 4,000 viewers each grew by 71, 72 and 71 kB in 990e8c9c, and by 101, 88 and 83 in b9e5d17d.
-All six runs were void, because the lab lacked cores, and in five a third or more of the viewers were not clean. They show a direction and no more.
+**With two backups it was missed even with parking.** Three edges of 5 cores with 4,000 viewers each grew by 71, 72 and 71 kB in 990e8c9c, and by 101, 88 and 83 in b9e5d17d.
+All six runs were void, because the lab lacked cores, and in five a third or more of the viewers were not clean. They show a direction and no more, and were not repeated without parking.
 
 **What a viewer holds.** These are from heap profiles of 150 viewers on three edges, with a sample for every 2 kB, and from the structs' sizes.
 
 | Part | Before, kB | Now | |
 |---|---|---|---|
-| Its idle connection at the door, for 15 s | 8.7 of buffers, and a stack of 16 that collections shrink | A small goroutine | Parked |
+| Its idle connection at the door, for 15 s | 8.7 of buffers, and a stack of 16 that collections shrink | The same | Parking left only a small goroutine |
 | The histories of 2.8 video tracks | 7.6 | 5.7 | A ring was 8 bytes too large for its size class. It now has 127 frames, and only an exact track keeps delays |
 | The link and its ledger | 5.3 | 3.0 | The ring of trains begins with 16, and doubles up to 128 |
 | Keys: Pion's two contexts, and the vector cipher's tables | 6.3 | 6.3 | |
 | Its streams, and the session | 7.5 | 7.5 | |
 | Each backup's copy | About 4 | About 4 | No piece is over 0.6 kB |
 
-The three changes were timed only together. Resident memory is about twice the live heap: the collector lets that grow by half, and the garbage of joins leaves a fifth of the spans' room unused.
+The two smaller rings were measured only together with other changes. Resident memory is about twice the live heap: the collector lets that grow by half, and the garbage of joins leaves a fifth of the spans' room unused.
 
-**The floor** is what is live, about 30 kB with one backup, of which the keys and histories that a repair needs are 12.
+**The floor** is what is live, about 30 kB with one backup and without the idle connection, of which the keys and histories that a repair needs are 12.
 
 ### Parking
 
-All of a crowd's connections are idle at once, just when the edge is fullest. net/http cannot let go of an idle connection's buffers, so the connection tells it that it has ended, and comes back through a second listener.
+**Parking was built, and then removed.** It relied on net/http's internals: the size of its buffer, and the order in which it sets deadlines. And it helped only viewers on plain HTTP, which the lab's are and real audiences are not. They use TLS, or a balancer's pooled connections.
+[The patch](parked-connections.patch) keeps it. **Its own gain was about 5 kB a viewer,** which is the difference between the medians of 68 without it and 63 with it, or 8 kB against the one run of 990e8c9c. Those builds ran on different machines, and differ in other changes too.
+
+All of a crowd's connections are idle at once, just when the edge is fullest. net/http cannot let go of an idle connection's buffers, so in the patch the connection tells it that it has ended, and comes back through a second listener.
 
 | Option | Verdict |
 |---|---|
 | Close it after the answer, or sooner than 15 s | A player's next request would cost a handshake. Not tried |
 | Hijack it after the answer | net/http then neither ends a chunked body nor pools its buffers. Not tried |
 | Park it after a second's wait | One more wake-up for each join, and the next join cannot use the warm buffers. Not tried |
-| **Park it at once, unless it has brought over 16 requests** | Chosen. A balancer's connections are left alone |
+| Park it at once, unless it has brought over 16 requests | Built and removed. It left a balancer's connections alone |
+| **Leave it to net/http** | Chosen. Idle connections stay bounded by 96 MB |
 
-It relies on the order in which net/http sets deadlines. `TestParkingLosesNoByteOfTheNextRequest` cuts a pipelined request at every byte, and so would notice a change.
-
-**It does nothing for HTTPS**, which is what browsers use at a door without a balancer. Such an edge gains only the 4 kB of the other two changes, times the heap's growth. Its idle connections stay bounded by 96 MB. We did not measure that case.
+The patch's `TestParkingLosesNoByteOfTheNextRequest` cuts a pipelined request at every byte. A door that ends TLS was not measured, with or without the patch.
 
 ## Garbage
 

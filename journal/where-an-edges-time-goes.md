@@ -98,7 +98,7 @@ What could still move it, none of it built:
 - **Less feedback.** Reading it is a tenth of an edge, and three reports in five are dropped unopened. Numbering only some ticks' packets would keep viewers from sending those, but the edge also judges liveness by them.
 - **No collections** on a full core, which needs a third of today's garbage or a larger heap.
 
-Memory was not worked on, and stays at 87 kB a viewer. SRS was not run again, since we had no build of it on the guests that are quiet enough.
+Memory was not worked on then; [it has been since](a-viewers-memory.md). SRS was not run again, since we had no build of it on the guests that are quiet enough.
 
 ## After the bug round
 
@@ -111,12 +111,45 @@ An entry is the clean share in %, the p99s of the delay and of the surge's first
 | 950; 911 to 913; fb69810e | 81.7, 255, 477; 1,333. 100, 127, 479; 1,391. **100, 94, 410; 1,506** | 99.94, 153, 500; 1,296. 100, 187, 519; 1,341. 100, 106, 490; 1,447 |
 
 Three more pairs at 850 met a host that kept the cores waiting for 385 to 845 s a run, and say nothing of capacity. All six failed or were void. 46529776 was 6, 14 and 46% clean, and ours 0.4, 31 and 60%.
-Five broke P4, one of each build P6, and one of 46529776 P5. **So no size has been shown to hold for our build,** and it was not run at 800.
+Five broke P4, one of each build P6, and one of 46529776 P5.
 
 **The target of 1,050 is missed.** At 950, ours is no better than 46529776, and a viewer took 3 to 4% more time in each pair. The 2% or so that [this round's changes](late-frames-of-the-headline.md) gain within a run do not show between runs.
 fb69810e still had the parking of idle connections and the raw TCP calls, which were taken out later. The whole scenario was not run on Zen 5. One steady edge there held 1,650 viewers at 76% of its core, with a p99 of 78 ms, in one run without backups.
 
-What stands in the way:
+### The last runs
+
+5cb9ad77 alternated with 46529776, with `--seed` as below. Each size had a machine of 32 Zen 3 cores (family 25, model 1, without AVX-512). These are all the runs that were made of 5cb9ad77. Times are p99s in ms, and bold figures miss their limit.
+The last column is how long the host kept the guest's cores waiting, in that run and the run of memory or of `link` that followed it.
+
+| Viewers a core; seed | Build | Verdict | Clean, % | Delay | First frame in the surge | Gap: video; audio | Viewers for each core used | Clean for each Gbit/s sent | Waited, s |
+|---|---|---|---|---|---|---|---|---|---|
+| 800; 921 | 46529776 | Failed | 100 | **113** | **585** | 1,017; 932 | 1,168 | 137 | 3.9 |
+| | Ours | Passed | 99.98 | 84 | 429 | 1,482; 1,244 | 1,272 | 137 | 0.6 |
+| 800; 922 | 46529776 | Passed | 100 | 73 | 405 | 681; 503 | 1,382 | 137 | 2.8 |
+| | Ours | Failed | 99.28 | 92 | **578** | 1,828; 1,330 | 1,244 | 136 | 0.7 |
+| 800; 923 | 46529776 | Passed | 100 | 70 | 420 | 664; 514 | 1,448 | 137 | 4.6 |
+| | Ours | Passed | 100 | 63 | 404 | 1,458; 1,154 | 1,439 | 137 | 0.8 |
+| 900; 931 | 46529776 | Failed, on a starved host | **53.56** | **303** | **24,125** | 1,245; 1,135 | 1,267 | 81 | 256 |
+| | Ours | Failed | 99.20 | **116** | **529** | 1,736; 1,334 | 1,444 | 136 | 0.4 |
+| 900; 932 | 46529776 | Failed | 100 | **141** | 483 | 733; 646 | 1,498 | 136 | 0.4 |
+| | Ours | Failed | 99.98 | 92 | **520** | 1,523; 1,313 | 1,398 | 136 | 0.4 |
+| 900; 933 | 46529776 | Failed | 100 | **207** | 418 | 690; 549 | 1,327 | 136 | 0.8 |
+| | Ours | Failed | 99.93 | **103** | **511** | 1,590; 1,293 | 1,363 | 136 | 0.4 |
+
+The starved run refused 600 viewers and broke P4, and says nothing of capacity. No other run refused anybody or broke a promise. It and 46529776's last run also missed the limit on keyframes' delay, with 355 and 259 ms.
+
+**Each build passed two runs of three at 800, and none at 900.** No difference in a viewer's cost shows. At 900 ours had the lower delay in both sound pairs, but it missed the first frame's limit in all three runs, which 46529776 met in its two.
+
+Ours is worse for the dead edge's viewers. Their gap is about twice as long, and 4.7 to 5.8% of them made a request, against under 1%. In five of our six runs, 1 to 36 viewers were not clean because they froze, and none in 46529776's five sound runs. We did not trace who they were.
+
+`spillway-lab run link` followed each run at 900, with the same seed. All six passed with every viewer clean, which is 132 for each Gbit/s of link and the most that the scenario can show. The host took a second at most from each.
+
+| Build | Clean for each Gbit/s sent | Links in use, % | Delay, p99, ms | Gap in video, p99, ms |
+|---|---|---|---|---|
+| 46529776 | 147, 146, 146 | 91.4, 91.8, 91.9 | 100, 104, 103 | 572, 627, 597 |
+| Ours | 147, 146, 146 | 91.5, 91.9, 91.9 | 98, 102, 103 | 551, 628, 982 |
+
+### What still stands in the way
 
 - **The mean cost.** At 950, a survivor's viewer takes 690 to 770 µs at the peak. So 1,313 viewers would need 91 to 101% of a core, and the delay holds only to about 80%.
 - **The takeover.** About three quarters of the late frames lie in the six seconds after it, when the other threads take 11 to 14 points more. Under the long term, 5.5 to 6.2% of the dead edge's viewers still make a request, against under 1% in 46529776.
