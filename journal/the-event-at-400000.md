@@ -123,4 +123,6 @@ The scenario confines a viewer to its own machine, so a slow one cannot pass any
 **An edge is at twice its floor.** Padding was to take a third off a half-empty edge, as it did on one core. Here a viewer's second fell only from 1,097 to 983 µs, and part of that is the fuller machines. In the two pilots, which had equal audiences, the edges fell from 7.1 to 6.6 cores.
 Why the gain is smaller was not traced. In the first run the kernel's sends were half of an edge, and 535 µs for a viewer's second by themselves, which is more than the whole floor.
 
+Four small changes came after this build, for [shedding twice](bugs/shed-twice.md), [a slow renewal](bugs/a-slow-renewal-aborts-a-handshake.md), [a false `full`](bugs/full-by-a-limit-probed-in-a-rush.md) and an offer's memory. They have not run at this size.
+
 The second pilot and this run took 2 and 289 core-hours. The machines were slower to start, and three that failed to get their files kept the others waiting. That left too little machine time to run `scale/breadth` again.
